@@ -597,6 +597,30 @@ def forge_delivery_after_empty_reply(history: ForgedHistory, is_violated: bool) 
         history.make_last_a_retry()
 
 
+@register_scenario(queues.check_empty_dequeues)
+def forge_empty_dequeue_without_flag(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(key=KEY)
+    response = {"messages": [], "has_withheld_messages": not is_violated}
+    history.add_call("dequeue", {"queue": QUEUE}, response)
+    history.dequeue_message("first", key=KEY, token=1)
+
+
+@register_scenario(queues.check_empty_dequeues)
+def forge_withheld_plain_message(history: ForgedHistory, is_violated: bool) -> None:
+    settings = {"max_in_flight": 0 if is_violated else 1}
+    history.add_call("configure_queue", {"queue": QUEUE, "settings": settings}, {})
+    history.enqueue_message()
+    history.add_call("dequeue", {"queue": QUEUE}, {"messages": [], "has_withheld_messages": True})
+    history.dequeue_message("first")
+
+
+@register_scenario(outcomes.check_request_id_conflicts)
+def forge_conflict_between_operations(history: ForgedHistory, is_violated: bool) -> None:
+    history.put_state("a", 1, request_id="id")
+    code = "REQUEST_ID_CONFLICT" if is_violated else "OK"
+    history.add_call("release", {"key": KEY, "token": 1, "request_id": "id"}, {}, code)
+
+
 @register_scenario(outcomes.check_store_outages)
 def forge_empty_dequeue_without_store(history: ForgedHistory, is_violated: bool) -> None:
     history.faults.append({"is_store_outage": True, "start": -1, "end": 1})

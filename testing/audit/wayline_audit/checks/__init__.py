@@ -35,6 +35,7 @@ CHECKS = (
     queues.check_attempt_numbers,
     queues.check_unseen_attempts,
     queues.check_last_errors,
+    queues.check_empty_dequeues,
     queues.check_dead_letters,
     queues.check_purges,
     queues.check_no_loss,

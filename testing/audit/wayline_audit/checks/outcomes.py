@@ -74,8 +74,13 @@ def check_replayed_deliveries(model: Model) -> Iterator[Violation]:
 
 
 def check_request_id_conflicts(model: Model) -> Iterator[Violation]:
+    """The load names another partition for an ID only if its first request has named one."""
     mutations = [call for call in model.http_calls if "request_id" in call.request]
-    for first, *others in group_by(mutations, lambda call: call.request["request_id"]).values():
+    scopes = group_by(
+        mutations,
+        lambda call: (call.request["request_id"], call.operation, call.request.get("partition")),
+    )
+    for first, *others in scopes.values():
         if first.result.code == "REQUEST_ID_CONFLICT":
             yield Violation("a new request_id was reported as a conflict", [first])
         for other in others:

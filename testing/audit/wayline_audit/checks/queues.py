@@ -198,6 +198,45 @@ def may_have_delivered(dequeue: Call) -> bool:
     )
 
 
+def check_empty_dequeues(model: Model) -> Iterator[Violation]:
+    """`has_withheld_messages` excuses only a task, or a message under `max_in_flight`."""
+    limited_queues = model.get_queue_settings("max_in_flight")
+    dequeues = group_by(
+        (call for call in model.calls if call.operation == "dequeue" or "next" in call.request),
+        lambda call: call.request["queue"],
+    )
+    for queue, messages in group_by(model.messages, lambda message: message.queue).items():
+        unknown = [
+            call
+            for call in dequeues[queue]
+            if any(attempt.code in UNKNOWN_CODES for attempt in call.attempts)
+        ]
+        empty = [
+            call
+            for call in dequeues[queue]
+            if call.operation == "dequeue"
+            and call.is_applied
+            and not may_have_delivered(call)
+            and "hint_partition" not in call.result.response
+        ]
+        for message in messages:
+            sender = message.sender
+            if sender.operation != "enqueue" or message.fields.get("delay_ms"):
+                continue
+            if not message.deliveries:
+                continue
+            claimed_at = min(
+                [delivery.call.start for delivery in message.deliveries]
+                + [call.start for call in unknown if call.end > sender.start]
+            )
+            may_be_withheld = message.key or queue in limited_queues
+            for call in empty:
+                if sender.end < call.start < call.end < claimed_at and not (
+                    may_be_withheld and call.result.response.get("has_withheld_messages")
+                ):
+                    yield Violation(f"a dequeue was empty while {message} waited", [sender, call])
+
+
 def check_dead_letters(model: Model) -> Iterator[Violation]:
     calls = group_by(model.calls, lambda call: (call.operation, call.request.get("queue")))
     deliveries = group_by(model.grants, lambda grant: grant.call.request.get("queue"))

@@ -63,6 +63,18 @@ def produce_messages(context: Context) -> None:
                 "messages": [create_message(context, queue)]
             }
             context.client.run_operation("enqueue", **conflicting_fields)
+            reuse_id_in_other_scopes(context, reply.request)
+
+
+def reuse_id_in_other_scopes(context: Context, enqueue: Json) -> None:
+    """Neither request may conflict with `enqueue`."""
+    queue, settings = enqueue["queue"], context.queues[enqueue["queue"]]
+    fields = {"queue": queue, "request_id": enqueue["request_id"]}
+    context.client.run_operation("configure_queue", **fields, settings=settings)
+    if "partition" in enqueue and settings["partitions"] > 1:
+        partition = (enqueue["partition"] + 1) % settings["partitions"]
+        messages = [create_message(context, queue)]
+        context.client.run_operation("enqueue", **fields, partition=partition, messages=messages)
 
 
 def dequeue_messages(context: Context, queue: str, max_messages: int) -> tuple[list[Json], int]:

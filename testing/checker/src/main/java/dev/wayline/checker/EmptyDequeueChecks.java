@@ -1,13 +1,19 @@
 package dev.wayline.checker;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/** Checks that no dequeue is empty while a plain message is ready for its first delivery. */
+/**
+ * Checks that no dequeue is empty while a message is ready for its first delivery. With {@code
+ * has_withheld_messages}, that may be a task, or any message of a queue with {@code max_in_flight}.
+ */
 final class EmptyDequeueChecks {
   private EmptyDequeueChecks() {}
 
@@ -31,13 +37,17 @@ final class EmptyDequeueChecks {
             .filter(dequeue -> !dequeue.response.getDequeue().hasHintPartition())
             .toList();
     List<RecordedRequest> unknownDequeues = history.listUnknownDequeues();
+    Predicate<RecordedMessage> mayBeWithheld =
+        message -> limitedQueues.contains(message.queue) || !message.fields.getKey().isEmpty();
+    checkFlags(history, emptyDequeues, mayBeWithheld);
     for (RecordedMessage message : history.messagesByBodyId.values()) {
-      if (limitedQueues.contains(message.queue) || !isReadyAfterEnqueue(message)) {
+      if (!isReadyAfterEnqueue(message)) {
         continue;
       }
       long claimMicros = findEarliestClaimMicros(message, unknownDequeues);
       for (RecordedRequest dequeue : emptyDequeues) {
         if (message.origin.precedes(dequeue)
+            && !(isFlagged(dequeue) && mayBeWithheld.test(message))
             && dequeue.confirmationMicros < claimMicros
             && dequeue.getMaxDeliveryCount(message.queue) > 0) {
           history.reportViolation(
@@ -49,9 +59,38 @@ final class EmptyDequeueChecks {
     }
   }
 
+  /** A server that set the flag on every reply would pass the other check. */
+  private static void checkFlags(
+      PipelineHistory history,
+      List<RecordedRequest> emptyDequeues,
+      Predicate<RecordedMessage> mayBeWithheld) {
+    Map<String, Long> firstMicrosByQueue =
+        history.messagesByBodyId.values().stream()
+            .filter(mayBeWithheld)
+            .collect(
+                toMap(
+                    message -> message.queue,
+                    message -> message.origin.firstSendMicros,
+                    Math::min));
+    for (RecordedRequest dequeue : emptyDequeues) {
+      String queue = dequeue.request.getDequeue().getQueue();
+      if (isFlagged(dequeue)
+          && dequeue.confirmationMicros
+              < firstMicrosByQueue.getOrDefault(queue, RecordedRequest.NEVER)) {
+        history.reportViolation(
+            Check.UNEXPLAINED_EFFECT,
+            "queue %s had no message to withhold at %d us"
+                .formatted(queue, dequeue.confirmationMicros));
+      }
+    }
+  }
+
+  private static boolean isFlagged(RecordedRequest dequeue) {
+    return dequeue.response.getDequeue().getHasWithheldMessages();
+  }
+
   private static boolean isReadyAfterEnqueue(RecordedMessage message) {
     return message.origin.request.hasEnqueue()
-        && message.fields.getKey().isEmpty()
         && message.fields.getDelayMs() == 0
         && !message.receipts.isEmpty();
   }

@@ -142,6 +142,35 @@ final class PipelineCheckerTest {
         () -> deliverTask(Delivery.newBuilder().setBody(enqueue.getMessages(0).getBody()).build()));
   }
 
+  @Test
+  void findsAnEmptyDequeueWithoutTheFlagWhileATaskWaits() {
+    Delivery first = enqueueTask("1", NewMessage.newBuilder());
+    recordEmptyDequeue(/* hasWithheldMessages= */ true);
+    deliverTask(first);
+    Delivery second = enqueueTask("2", NewMessage.newBuilder());
+    recordEmptyDequeue(/* hasWithheldMessages= */ false);
+    assertOnlyViolation(Check.EMPTY_WHILE_READY, () -> deliverTask(second));
+  }
+
+  @Test
+  void findsAFlaggedDequeueWhileAPlainMessageIsReady() {
+    deliverTask(enqueueTask("1", NewMessage.newBuilder()));
+    var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE);
+    enqueue.addMessagesBuilder().setBody(ByteString.copyFromUtf8("plain"));
+    recordCall(Request.newBuilder().setEnqueue(enqueue), Response.newBuilder());
+    recordEmptyDequeue(/* hasWithheldMessages= */ true);
+    assertOnlyViolation(
+        Check.EMPTY_WHILE_READY,
+        () -> deliverTask(Delivery.newBuilder().setBody(enqueue.getMessages(0).getBody()).build()));
+  }
+
+  @Test
+  void findsAFlagOfAQueueThatHasHadNothingToWithhold() {
+    recordEmptyDequeue(/* hasWithheldMessages= */ false);
+    assertOnlyViolation(
+        Check.UNEXPLAINED_EFFECT, () -> recordEmptyDequeue(/* hasWithheldMessages= */ true));
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 0, KEY_ORDER", "false, 1, TOO_MANY_IN_FLIGHT"})
   void findsADeliveryBeforeTheEndOfThePreviousOne(boolean isOrdered, int maxInFlight, Check check) {
@@ -155,6 +184,12 @@ final class PipelineCheckerTest {
     acknowledgeTask(deliverTask(enqueueTask("1", NewMessage.newBuilder())));
     deliverTask(enqueueTask("2", NewMessage.newBuilder()));
     assertOnlyViolation(check, () -> deliverTask(enqueueTask("3", NewMessage.newBuilder())));
+  }
+
+  private void recordEmptyDequeue(boolean hasWithheldMessages) {
+    recordDequeue(
+        Response.newBuilder()
+            .setDequeue(DequeueResponse.newBuilder().setHasWithheldMessages(hasWithheldMessages)));
   }
 
   private Delivery startGroup() {
