@@ -1,0 +1,18 @@
+# Clients send only the settings that change
+
+- Date: 2027-01-10
+- Summary: The new operation `UpdateQueueSettings` keeps omitted settings, so a repeat is the same request and the clients read nothing first.
+- Supersedes: java-repeated-update-conflicts.md
+
+**Problem.** `ConfigureQueue` resets two omitted settings, so the libraries read the settings and sent all of them. A repeat after another change was a different request and got a conflict, and a concurrent change could be overwritten.
+
+| Option | Result |
+|---|---|
+| `ConfigureQueue` keeps omitted settings | Breaks the programs that reset a limit by omitting it. The libraries of 0.4.0 cannot send a 0 over gRPC |
+| A field mask in `ConfigureQueue` | A server of 0.4.0 ignores it over gRPC, and would silently remove `max_attempts` |
+| A new operation with optional fields | Chosen. An old server refuses it. It waits for feature level 4, since the catalog merges the settings |
+
+Java's `updateSettings` takes a function on a `QueueSettings.Builder`, where 0 and absent are the same. The builder starts with a negative marker in those fields, which shows what the function has set; a server refuses a value that was computed from the marker.
+Both operations now answer with the recorded settings, so a retry also has its first `partitions`.
+
+Tests: `QueueSettingsTest`, `WorkQueueTest`, `CliCommandsTest.administersAQueue`, `test_configure_sends_only_the_given_settings`.
