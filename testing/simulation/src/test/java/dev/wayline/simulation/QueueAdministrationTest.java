@@ -107,8 +107,13 @@ final class QueueAdministrationTest {
     purge.awaitSuccess();
     // A record ends with its outcome's length and the outcome, which in format 1 has no span.
     ByteString withSpan =
-        ByteString.copyFrom(new byte[] {2})
-            .concat(Outcome.newBuilder().setSpan(1).build().toByteString());
+        ByteString.copyFrom(new byte[] {4})
+            .concat(
+                Outcome.newBuilder()
+                    .setSpan(1)
+                    .setOperation(Request.PURGE_QUEUE_FIELD_NUMBER)
+                    .build()
+                    .toByteString());
     List<RecordLog.Builder> changedLogs = new ArrayList<>();
     script.rewriteRoots(
         version -> {
