@@ -121,20 +121,6 @@ final class Attempt implements Cancellable {
     }
   }
 
-  /**
-   * Refuses a request that uses {@code field} during a rolling upgrade. The failure is transient,
-   * because another server may know the new level already, and may have applied an earlier attempt.
-   */
-  void requireLevel4(String field) {
-    FeatureLevel level = storage.featureLevel();
-    if (!level.isActive(FeatureLevel.RELEASE_0_5)) {
-      throw new InvalidRequestException(
-          FailureCode.UNAVAILABLE,
-          "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
-              .formatted(field, FeatureLevel.RELEASE_0_5, level.getActiveLevel()));
-    }
-  }
-
   void setWait(int requestedMillis) {
     Validation.checkRange("wait_ms", requestedMillis, 0, Limits.MAX_WAIT_MILLIS);
     waitMillis =
