@@ -26,7 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -113,11 +113,10 @@ final class RequestIdTest {
     ScriptedCluster script = new ScriptedCluster(layout);
     String requestId = createId(script, isGenerated);
     Map<Request, Response> responsesByRequest = new LinkedHashMap<>();
-    Function<Request.Builder, Response> send =
-        request ->
-            responsesByRequest.computeIfAbsent(request.build(), _ -> sendRequest(script, request));
-    send.apply(newConfiguration(requestId));
-    send.apply(
+    Consumer<Request.Builder> send =
+        request -> responsesByRequest.put(request.build(), sendRequest(script, request));
+    send.accept(newConfiguration(requestId));
+    send.accept(
         Request.newBuilder().setEnqueue(newEnqueue(key).setRequestId(requestId).setPartition(0)));
     var dequeue = newDequeue(QUEUE).setPartition(0).setRequestId(requestId);
     String receipt =
@@ -135,7 +134,7 @@ final class RequestIdTest {
         .isTrue();
     var nack =
         NackRequest.newBuilder().setQueue(QUEUE).addReceipts(receipt).setRequestId(requestId);
-    send.apply(Request.newBuilder().setNack(nack));
+    send.accept(Request.newBuilder().setNack(nack));
     receipt = listReceipts(script).getFirst();
     Request.Builder end = Request.newBuilder();
     if (key.isEmpty()) {
@@ -143,7 +142,7 @@ final class RequestIdTest {
     } else {
       end.getCompleteBuilder().setQueue(QUEUE).setReceipt(receipt).setRequestId(requestId);
     }
-    send.apply(end);
+    send.accept(end);
     script.cluster.killAllServers();
     script.cluster.startAllServers();
     script.scheduler.runForMillis(15_000);
