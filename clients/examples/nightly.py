@@ -78,7 +78,7 @@ def extract_region(task):
 def transform_batch(task):
     """Sums the revenue of each product. After a crash, the next attempt resumes its checkpoint."""
     orders = json.loads(task.body)
-    state = task.read_state()
+    state = task.read_progress()
     checkpoint = json.loads(state.data) if state else {"order_count": 0, "revenue": {}}
     if state:
         print(f"{task.key} resumes at order {checkpoint['order_count']}", flush=True)

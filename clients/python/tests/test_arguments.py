@@ -70,3 +70,43 @@ def test_failed_reload_is_retried_and_logged_once(tmp_path, caplog):
     path.write_text("second")
     assert [credential.get_value() for _ in range(4)] == ["first", "first", "second", "second"]
     assert len(caplog.records) == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "call"),
+    [
+        ("owner", lambda queue: wayline.Client(owner="")),
+        ("request_id", lambda queue: queue.enqueue(b"", request_id="")),
+        ("priority", lambda queue: queue.enqueue(b"", priority="")),
+        ("state", lambda queue: queue.list_messages("")),
+        ("visibility", lambda queue: queue.extend([], visibility=0)),
+        ("kill_delay", lambda queue: queue.run_worker(print, kill_delay=0)),
+    ],
+)
+def test_value_that_would_select_the_default_is_refused(fake_client, name, call):
+    with pytest.raises(ValueError, match=name):
+        call(fake_client.get_queue("jobs"))
+
+
+@pytest.mark.parametrize(
+    ("variable", "content", "cause"),
+    [
+        ("BEARER_TOKEN_FILE", "token".encode("utf-16"), "UTF-8"),
+        ("BEARER_TOKEN_FILE", b"two words", "without spaces"),
+        ("BEARER_TOKEN_FILE", b"", "empty"),
+        ("TLS_CA", "text".encode("utf-16"), "UTF-8"),
+        ("TLS_CA", b"text", "PEM certificate"),
+        ("TLS_CA", None, "No such file"),
+        ("TLS_CERT TLS_KEY", b"text", "PEM certificate and its key"),
+        ("TLS_CERT TLS_KEY", None, "No such file"),
+    ],
+)
+def test_credential_error_names_its_file_and_cause(tmp_path, monkeypatch, variable, content, cause):
+    path = tmp_path / "credential"
+    if content is not None:
+        path.write_bytes(content)
+    for name in variable.split():
+        monkeypatch.setenv(f"WAYLINE_{name}", str(path))
+    with pytest.raises((OSError, ValueError), match=cause) as failure:
+        wayline.Client()
+    assert str(path) in str(failure.value)

@@ -28,7 +28,8 @@ def handle_task(task):
     return wayline.Completion(b"attempt %d" % task.attempt)
 
 wayline.Client().get_queue(sys.argv[1]).run_worker(
-    handle_task, visibility={VISIBILITY}, stop=stop, task_timeout=float(sys.argv[2]) or None
+    handle_task, visibility={VISIBILITY}, stop=stop, task_timeout=float(sys.argv[2]) or None,
+    kill_delay=2 * {VISIBILITY},
 )
 """
 
@@ -67,10 +68,13 @@ def test_task_of_a_frozen_or_killed_worker_is_not_extended(cluster, client, sign
         assert [message.attempt for message in queue.dequeue(wait=120)] == [2]
 
 
-def test_task_is_not_extended_past_its_timeout_while_the_gil_is_held(cluster, client):
+def test_worker_that_holds_the_gil_past_its_timeout_is_killed_first(cluster, client):
     queue = client.get_queue("gil-timeout")
-    with start_worker(cluster, queue, task_timeout=VISIBILITY):
-        assert [message.attempt for message in queue.dequeue(wait=120)] == [2]
+    with start_worker(cluster, queue, task_timeout=1) as worker:
+        (message,) = queue.dequeue(wait=120)
+        assert worker.poll() == -signal.SIGKILL
+    assert message.attempt == 2
+    assert "task_timeout of 1.0 s" in message.last_error
 
 
 DELIVERY = {

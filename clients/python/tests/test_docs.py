@@ -4,11 +4,14 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 import venv
 
 import pytest
 from dev_cluster import create_environment
 from support import REPOSITORY
+
+import wayline
 
 PACKAGE = REPOSITORY / "clients/python"
 JOB_CYCLE = """
@@ -54,6 +57,46 @@ def test_examples_run(page, cluster, tmp_path):
     run_script(
         sys.executable, read_examples(page), cluster, tmp_path, PYTHONPATH=str(PACKAGE / "src")
     )
+
+
+def test_manuals_handler_imports_two_files_of_one_key_despite_a_failure(client):
+    examples = read_examples(REPOSITORY / "docs/python-client.md")
+    source = re.search(r"^def import_file.*?(?=^\S)", examples, re.M | re.S)[0]
+    queue, parts, failures = client.get_queue("two-files"), [], [ConnectionError()]
+
+    def import_part(*words):
+        if (part := (words[-1], words[1])) == (b"first", 2) and failures:
+            raise failures.pop()
+        parts.append(part)
+
+    namespace = {"wayline": wayline, "print": import_part, "stop": threading.Event()}
+    exec(source, namespace)
+
+    def run_attempt():
+        task = queue.receive_task(wait=60)
+        try:
+            completion = namespace["import_file"](task)
+        except ConnectionError:
+            return task
+        task.complete(completion.state)
+        return None
+
+    # The first file fails at its last part, and becomes a dead letter while the second one runs.
+    queue.configure(max_attempts=1)
+    queue.enqueue(b"first", key="two-files")
+    run_attempt().nack()
+    queue.enqueue(b"second", key="two-files")
+    run_attempt()
+    assert parts == [(b"first", 0), (b"first", 1), *[(b"second", part) for part in range(3)]]
+
+    # Without another task in between, a retry repeats no part.
+    parts.clear()
+    failures.append(ConnectionError())
+    queue.configure(max_attempts=0)
+    queue.enqueue(b"first", key="two-files")
+    run_attempt().nack(0)
+    run_attempt()
+    assert parts == [(b"first", part) for part in range(3)]
 
 
 def test_installed_wheel_runs_a_job_cycle(cluster, tmp_path):

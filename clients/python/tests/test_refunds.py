@@ -227,7 +227,7 @@ def test_handler_that_blocks_on_a_thread_is_refunded_after_its_grace_period(fake
 
 def test_interrupt_while_a_handler_returns_leaves_no_lock_held(fake, queue, monkeypatch):
     stop, is_interrupting = threading.Event(), threading.Event()
-    set_async_exception = wayline._task_timer._set_async_exception
+    set_async_exception = wayline._interrupters._set_async_exception
 
     def set_exception_late(thread_id, error_type):
         is_interrupting.set()
@@ -238,7 +238,7 @@ def test_interrupt_while_a_handler_returns_leaves_no_lock_held(fake, queue, monk
         stop.set()
         is_interrupting.wait(20)
 
-    monkeypatch.setattr(wayline._task_timer, "_set_async_exception", set_exception_late)
+    monkeypatch.setattr(wayline._interrupters, "_set_async_exception", set_exception_late)
     worker = threading.Thread(
         target=lambda: queue.run_worker(handle_task, stop=stop, grace_period=0.1), daemon=True
     )

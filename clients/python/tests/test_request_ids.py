@@ -86,17 +86,12 @@ def test_refused_enqueue_keeps_its_id_because_a_proxy_may_have_sent_it_twice(fak
     [
         "keep-alive",
         "wayline-direct",
-        pytest.param(
-            "keep-alive, wayline-direct",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=wayline.UnavailableError,
-                reason="a proxy that forwards the Connection header is undetectable",
-            ),
-        ),
+        "keep-alive, wayline-direct",
     ],
 )
-def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, queue, header):
+def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, header):
+    # A proxy that forwards the Connection header is undetectable.
+    queue = wayline.Client(fake.endpoints, assume_proxy="," in header).get_queue("jobs")
     # The proxy has lost the reply of the applied copy, and passes on that of its retry.
     refusal = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
     refusal.headers["Connection"] = header
@@ -110,15 +105,7 @@ def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, que
     [
         ("UNAUTHENTICATED", {}),
         ("UNAVAILABLE", {"cluster_time_ms": "1000"}),
-        pytest.param(
-            "PERMISSION_DENIED",
-            {},
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=wayline.AccessDeniedError,
-                reason="a worker with a wrong scope would retry an unknown outcome without end",
-            ),
-        ),
+        ("PERMISSION_DENIED", {}),
     ],
 )
 def test_refused_token_or_id_time_does_not_settle_the_copy_of_a_proxy(fake, queue, code, fields):

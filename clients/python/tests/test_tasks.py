@@ -9,6 +9,7 @@ import logging
 import os
 import shelve
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -226,11 +227,27 @@ def test_handler_that_returns_unfinished_work_completes_nothing(fake, queue, sta
     assert fake.get_values("nack", "delay_ms") == [0]
 
 
-def test_handler_can_return_a_cyclic_container(fake, queue):
-    stop, result = threading.Event(), {"name": "text"}
-    result["parent"] = [result]
+@pytest.mark.parametrize(
+    "result", [FOLLOW_UPS, tuple(FOLLOW_UPS), FOLLOW_UPS[0], [None, FOLLOW_UPS]]
+)
+def test_returned_follow_ups_are_enqueued(fake, queue, result):
+    stop = threading.Event()
     queue.run_worker(lambda task: stop.set() or result, stop=stop)
+    assert fake.get_values("complete", "follow_ups") == [[{"queue": "next", "body": "eA=="}]]
+
+
+def test_handler_that_has_completed_its_task_can_return_the_version(fake, queue):
+    stop = threading.Event()
+    fake.set_replies("complete", {"version": "3"})
+    queue.run_worker(lambda task: stop.set() or task.complete(b"state"), stop=stop)
     assert len(fake.requests["complete"]) == 1
+    assert not fake.requests["nack"]
+
+
+def return_cyclic_container():
+    result = {"name": "text"}
+    result["parent"] = [result]
+    return result
 
 
 def return_failed_future():
@@ -246,12 +263,81 @@ def return_closed_shelf():
 
 @pytest.mark.parametrize(
     "create_result",
-    [return_closed_shelf, lambda: {return_failed_future(): 1}, lambda: {"format": [str.upper]}],
+    [
+        return_closed_shelf,
+        return_cyclic_container,
+        lambda: {return_failed_future(): 1},
+        lambda: {"format": [str.upper]},
+        lambda: {"follow_ups": FOLLOW_UPS},
+        lambda: [*FOLLOW_UPS, wayline.Completion()],
+        lambda: (b"state", FOLLOW_UPS),
+        lambda: b"state",
+        lambda: False,
+    ],
 )
-def test_mapping_without_running_work_completes_the_task(fake, queue, create_result):
+def test_unknown_result_fails_the_attempt_and_keeps_the_worker(fake, queue, create_result):
     stop = threading.Event()
     queue.run_worker(lambda task: stop.set() or create_result(), stop=stop)
-    assert len(fake.requests["complete"]) == 1
+    assert not fake.requests["complete"]
+    (nack,) = fake.requests["nack"]
+    assert nack.fields["error"].startswith("TypeError: handler returned")
+    assert "refund_attempt" not in nack.fields
+
+
+def test_backoff_omits_uncounted_attempts(fake, queue):
+    fake.set_replies(
+        "dequeue", {"messages": [{**DELIVERY, "attempt": 12, "uncounted_attempts": 10}]}
+    )
+    queue.receive_task().nack()
+    assert 1000 <= fake.get_values("nack", "delay_ms")[0] <= 2000
+
+
+class BaseExceptionGroup(Exception):  # noqa: N818 (Python 3.10 has none.)
+    exceptions = (OSError("first member"), KeyError("root cause"))
+
+
+def raise_chain(depth):
+    try:
+        raise_chain(depth - 1) if depth else {}["root cause"]
+    except Exception as error:
+        raise RuntimeError("long text " * 1000) from error
+
+
+def raise_in_except_block():
+    try:
+        raise KeyError("root cause")
+    except KeyError:
+        raise RuntimeError("the rollback failed")  # noqa: B904
+
+
+def raise_group():
+    raise BaseExceptionGroup("2 tasks failed")
+
+
+def run_failing_command():
+    script = "seq 10000 >&2; echo root $0 >&2; exit 3"
+    subprocess.run(["sh", "-c", script, "cause"], check=True, capture_output=True)
+
+
+@pytest.mark.parametrize(
+    "fail", [lambda: raise_chain(30), raise_in_except_block, raise_group, run_failing_command]
+)
+def test_stored_error_has_the_root_cause(fake, queue, fail):
+    stop = threading.Event()
+    queue.run_worker(lambda task: stop.set() or fail(), stop=stop)
+    assert "root cause" in fake.get_values("nack", "error")[0]
+
+
+def test_denied_completion_through_a_proxy_uses_its_attempt(fake, queue):
+    refusal = create_failure("PERMISSION_DENIED")
+    refusal.headers["Connection"] = "keep-alive"
+    fake.set_replies("complete", refusal)
+    fake.set_replies("dequeue", {"messages": [DELIVERY]}, refusal)
+    with pytest.raises(wayline.AccessDeniedError) as failure:
+        queue.run_worker(lambda task: FOLLOW_UPS)
+    assert isinstance(failure.value, wayline.OutcomeUnknownError)
+    assert failure.value.code == "PERMISSION_DENIED"
+    assert fake.get_values("nack", "refund_attempt") == [None]
 
 
 def raise_cancellation():
@@ -324,7 +410,7 @@ def test_worker_pauses_while_distinct_messages_keep_failing(fake, queue, monkeyp
     deliveries = [{"messages": [{**DELIVERY, "message_id": name}]} for name in message_ids]
     fake.set_replies("dequeue", *deliveries, create_failure("UNAUTHENTICATED"))
     with pytest.raises(wayline.AccessDeniedError):
-        queue.run_worker(lambda task: task.message_id == "succeeds" or sys.exit())
+        queue.run_worker(lambda task: None if task.message_id == "succeeds" else sys.exit())
     for pause, limit in zip(pauses, [0.5, 1, 2, 4, 8, 16, 32, 32, 32], strict=True):
         assert limit / 2 <= pause <= limit
 
@@ -348,21 +434,43 @@ def test_task_timeout_ends_the_handler_and_fails_the_attempt(fake, queue, hang, 
     assert "refund_attempt" not in nack
 
 
-def test_task_timeout_fails_the_attempt_of_a_handler_that_goes_on(fake, queue):
-    stop = threading.Event()
-    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 2000}]})
+def test_handler_that_goes_on_after_its_timeout_keeps_its_key(fake, queue):
+    stop, nack_counts = threading.Event(), []
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 1000}]})
+    fake.set_replies("extend", {"results": [{"valid_for_ms": 1000}]})
 
     def ignore_interrupt(task):
         stop.set()
-        with contextlib.suppress(BaseException):
+        try:
             time.sleep(60)
-        wait_until(lambda: fake.requests["nack"])
-        has_seen_nack.set()
+        except BaseException:
+            assert not task.is_valid
+            task.nack()
+            wait_until(lambda: len(fake.requests["extend"]) > 6, timeout=20)
+            nack_counts.append(len(fake.requests["nack"]))
 
-    has_seen_nack = threading.Event()
-    queue.run_worker(ignore_interrupt, visibility=2, stop=stop, task_timeout=0.2)
-    assert has_seen_nack.is_set()
+    queue.run_worker(ignore_interrupt, visibility=1, stop=stop, task_timeout=0.2)
+    assert nack_counts == [0]
+    assert fake.get_values("nack", "error")[0].startswith("TimeoutError")
     assert not fake.requests["complete"]
+
+
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_timeout_that_a_finalizer_swallows_is_repeated(fake, queue, monkeypatch, concurrency):
+    monkeypatch.setattr(sys, "unraisablehook", lambda report: None)
+    stop = threading.Event()
+    fake.set_replies("dequeue", {"messages": [DELIVERY]}, {})
+
+    def handle_task(task):
+        stop.set()
+        weakref.finalize(threading.Event(), loop_forever)
+        for _ in range(1000):
+            time.sleep(0.01)
+        results.append("not interrupted")
+
+    results = []
+    queue.run_worker(handle_task, stop=stop, task_timeout=0.2, concurrency=concurrency)
+    assert not results
 
 
 def test_concurrent_handlers_drain_when_one_loop_fails(fake, queue):

@@ -1,4 +1,5 @@
-"""A process that extends a worker's tasks while a handler holds the GIL.
+"""A process that extends a worker's tasks while a handler holds the GIL, and kills the worker if
+that handler is overdue.
 
 Each worker loop has a slot of shared memory with four records. The worker writes the renewal of its
 present task, and its open call that can deliver a task. The backup process writes the expiry that
@@ -24,6 +25,7 @@ import threading
 import time
 import zlib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,7 +33,8 @@ from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeo
 from ._clock import read_clock
 from ._errors import WaylineError
 from ._notifier import Notifier
-from ._protocol import Json, compute_expiry, get_single_result
+from ._processes import BACKUP_VARIABLE, kill_tree, read_process_file
+from ._protocol import Json, compute_expiry, encode_nack, get_single_result
 from ._refunds import create_refund
 from ._settings import resolve_bearer_token, resolve_tls
 from ._transport import Endpoint
@@ -44,6 +47,8 @@ _HEARTBEAT_INDEX = _MAX_SLOT_COUNT * _RECORDS_PER_SLOT
 _RECORD_HEADER = struct.Struct("II")  # The CRC-32 and the length of the JSON that follows.
 _POLL_INTERVAL = 0.1
 _MIN_STALL_DURATION = 0.5
+# A worker that can run Python code exits by itself.
+_MIN_STALL_BEFORE_KILL = 2.0
 _EXIT_TIMEOUT = 2.0
 _MIN_RESTART_INTERVAL = 5.0
 _PROGRAM = "import sys; sys.path.append(sys.argv[1]); import wayline._backup as b; b.run_backup()"
@@ -79,6 +84,18 @@ def _sum_stall_durations(heartbeat: Json, now: float) -> float:
     return float(heartbeat["stall_duration"] + max(now - heartbeat["time"] - _POLL_INTERVAL, 0))
 
 
+@dataclass(frozen=True)
+class KillOrder:
+    """After `delay` seconds the worker's process is killed, and its task is nacked so."""
+
+    delay: float
+    error: str = ""
+    refund_attempt: bool = False
+
+
+NO_KILL = KillOrder(math.inf)
+
+
 @dataclass
 class Slot:
     memory: mmap.mmap
@@ -92,14 +109,16 @@ class Slot:
         ttl: float,
         expires_at: float,
         resume_timeout: float,
-        timeout_at: float,
+        kill_at: float,
+        kill_order: KillOrder,
     ) -> None:
         fields = {
             "request": vars(request),
             "ttl": ttl,
             "expires_at": expires_at,
             "resume_timeout": resume_timeout,
-            "timeout_at": timeout_at,
+            "kill_at": kill_at,
+            "kill_order": vars(kill_order),
         }
         self._write(_RENEWAL, fields)
 
@@ -187,7 +206,7 @@ class _BackupProcess:
             # In its own session, it survives a signal to the group while the worker drains.
             self.process = subprocess.Popen(
                 [sys.executable, "-I", "-S", "-c", _PROGRAM, Path(__file__).parents[1]],
-                env={**os.environ, "WAYLINE_BACKUP_SETTINGS": json.dumps(settings)},
+                env={**os.environ, BACKUP_VARIABLE: json.dumps(settings)},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[descriptor],
@@ -257,7 +276,7 @@ def run_backup() -> None:
     # A service manager signals every process, and the worker then still drains.
     for number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)
-    settings = json.loads(os.environ["WAYLINE_BACKUP_SETTINGS"])
+    settings = json.loads(os.environ[BACKUP_VARIABLE])
     memory = mmap.mmap(settings["descriptor"], 0)
     tls, bearer_token = resolve_tls(settings["tls"]), resolve_bearer_token(settings["bearer_token"])
     endpoints = [Endpoint(name, tls, bearer_token) for name in settings["addresses"]]
@@ -273,7 +292,51 @@ def run_backup() -> None:
                 arguments = (caller, slot, request)
                 threads[receipt] = threading.Thread(target=_renew_task, args=arguments, daemon=True)
                 threads[receipt].start()
+        if _is_stalled(memory) and any(map(_is_kill_due, _list_slots(memory))):
+            _kill_worker(settings["worker_id"])
         time.sleep(_POLL_INTERVAL)
+    if any(map(_is_kill_due, _list_slots(memory))):
+        with ThreadPoolExecutor() as executor:
+            executor.map(functools.partial(_return_task, caller), _list_slots(memory))
+
+
+def _is_stalled(memory: mmap.mmap) -> bool:
+    heartbeat = _read_record(memory, _HEARTBEAT_INDEX)
+    return bool(heartbeat and read_clock() - heartbeat["time"] > _MIN_STALL_BEFORE_KILL)
+
+
+def _is_kill_due(slot: Slot) -> bool:
+    """Time in suspension does not count."""
+    if not (renewal := slot.read_renewal()):
+        return False
+    expires_at = max(renewal["expires_at"], slot.read_expiry(Request(**renewal["request"])))
+    return bool(min(read_clock(), expires_at) >= renewal["kill_at"])
+
+
+def _kill_worker(worker_id: int) -> None:
+    # A container's first process ignores these signals, so it keeps its tasks.
+    if worker_id != 1 and _is_running(worker_id):
+        with contextlib.suppress(OSError):
+            os.kill(worker_id, signal.SIGSTOP)  # It must not see a subprocess end first.
+            os.write(2, b"wayline: killing the worker, whose handler outlasted its kill_delay\n")
+        kill_tree(worker_id)
+
+
+def _return_task(caller: Caller, slot: Slot) -> None:
+    """The worker was killed for one task, so the attempts of its other tasks are refunded."""
+    if not (renewal := slot.read_renewal()):
+        return
+    order = KillOrder(0, "the worker was killed because of another task", refund_attempt=True)
+    if _is_kill_due(slot):
+        order = KillOrder(**renewal["kill_order"])
+    extension = renewal["request"]
+    fields = {
+        "receipts": extension["fields"]["receipts"],
+        **encode_nack(0, order.error, order.refund_attempt),
+    }
+    path = extension["path"].rpartition("/")[0] + "/nack"
+    with contextlib.suppress(WaylineError):
+        caller.call_json(Request("POST", path, fields, deadline=read_clock() + renewal["ttl"]))
 
 
 class _CallRefunder:
@@ -348,17 +411,13 @@ def _find_overdue_renewals(memory: mmap.mmap) -> Iterator[tuple[Slot, Request]]:
             expires_at = max(renewal["expires_at"], slot.read_expiry(request))
             request.deadline = expires_at if now < expires_at else now + MAX_ATTEMPT_TIMEOUT
             # The worker itself renews when two thirds of the TTL are left.
-            is_overdue = -renewal["resume_timeout"] < expires_at - now < renewal["ttl"] / 2
-            if is_overdue and min(now, expires_at) < renewal["timeout_at"]:
+            if -renewal["resume_timeout"] < expires_at - now < renewal["ttl"] / 2:
                 yield slot, request
 
 
 def _is_running(process_id: int) -> bool:
-    try:
-        status = Path(f"/proc/{process_id}/stat").read_bytes()
-    except OSError:
-        return False
-    return status.rpartition(b")")[2].split()[0] not in (b"T", b"t")
+    status = read_process_file(process_id, "stat")
+    return bool(status) and status.rpartition(b")")[2].split()[0] not in (b"T", b"t")
 
 
 def _renew_task(caller: Caller, slot: Slot, request: Request) -> None:

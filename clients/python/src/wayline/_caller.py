@@ -14,7 +14,13 @@ from typing import Protocol, TypeVar
 from ._background import run_cleanup
 from ._cancellation import check_cancellation, is_call_cancelled
 from ._clock import jitter, read_clock
-from ._errors import InvalidRequestError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._errors import (
+    DeniedOutcomeUnknownError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    UnavailableError,
+    WaylineError,
+)
 from ._locks import create_reentrant_lock
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
 from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
@@ -347,7 +353,9 @@ class Caller:
         is_timely = read_clock() < settle_by
         is_settled = unknown_since == math.inf or (error.code in _SETTLING_CODES and is_timely)
         if not is_settled or (request.request_id and error.code in _RETRYABLE_CODES):
-            raise _create_unknown_error(request, fields, error) from error
+            # The class and the code tell a worker that no repeat can succeed.
+            is_denied = error.code == "PERMISSION_DENIED" and not is_result_lost
+            raise _create_unknown_error(request, fields, error, is_denied) from error
         if error.code == "OUTCOME_UNKNOWN":
             raise UnavailableError(error.message, "UNAVAILABLE")  # A read has no outcome.
         raise error
@@ -450,15 +458,24 @@ def _stop_at_deadline(
         yield chunk
 
 
-def _create_unknown_error(request: Request, fields: Json, cause: Exception) -> WaylineError:
-    return OutcomeUnknownError(
+def _create_unknown_error(
+    request: Request, fields: Json, cause: Exception, is_denied: bool = False
+) -> WaylineError:
+    message = (
         f"{request.method} {request.path} with request_id {fields['request_id']!r} may have been"
-        f" applied; its last attempt failed with {cause}",
-        "OUTCOME_UNKNOWN",
+        f" applied; its last attempt failed with {cause}"
     )
+    if is_denied:
+        return DeniedOutcomeUnknownError(message, "PERMISSION_DENIED")
+    return OutcomeUnknownError(message, "OUTCOME_UNKNOWN")
 
 
 _all_callers: weakref.WeakSet[Caller] = weakref.WeakSet()
+
+
+def close_all_callers() -> None:
+    for caller in list(_all_callers):
+        caller.is_closed = True
 
 
 def _reset_inherited_callers() -> None:

@@ -39,7 +39,7 @@ from ._protocol import (
 )
 from ._queue import Queue
 from ._renewer import Renewer
-from ._settings import resolve_addresses, resolve_bearer_token, resolve_tls
+from ._settings import read_flag, resolve_addresses, resolve_bearer_token, resolve_tls
 from ._transport import Endpoint
 
 
@@ -55,6 +55,7 @@ class Client:
         owner: str | None = None,
         timeout: float = 30,
         resume_timeout: float = DEFAULT_RESUME_TIMEOUT,
+        assume_proxy: bool | None = None,
     ) -> None:
         """Connects on first use.
 
@@ -68,14 +69,20 @@ class Client:
             timeout: The seconds for which a call is retried, in addition to its `wait`.
             resume_timeout: The seconds for which a suspended lease waits for a renewal. The calls
                 of a lease or task are retried that much longer. 0 ends a lease when it lapses.
+            assume_proxy: Whether a proxy that the client cannot detect may repeat requests. The
+                default follows `WAYLINE_ASSUME_PROXY`.
         """
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
         encode_duration("resume_timeout", resume_timeout)
+        if owner == "":
+            raise ValueError("owner must not be empty: pass None for hostname:pid")
+        if assume_proxy is None:
+            assume_proxy = read_flag("WAYLINE_ASSUME_PROXY")
         addresses = resolve_addresses(endpoints)
         context, token = resolve_tls(tls), resolve_bearer_token(bearer_token)
         self._caller = Caller(
-            [Endpoint(address, context, token) for address in addresses],
+            [Endpoint(address, context, token, assume_proxy) for address in addresses],
             timeout,
             resume_timeout,
         )

@@ -54,6 +54,10 @@ class AccessDeniedError(WaylineError):
     """A bearer token or a certificate was refused."""
 
 
+class DeniedOutcomeUnknownError(OutcomeUnknownError, AccessDeniedError):
+    """A call was denied, but that may be a proxy's repeat of an applied call. No retry helps."""
+
+
 class DataCorruptedError(WaylineError):
     """Stored or transferred bytes failed their checksum."""
 

@@ -134,6 +134,8 @@ class Message:
     last_error: str = ""
     attributes: Mapping[str, str] = field(default_factory=dict)
     group: str | None = None
+    # The earlier attempts that were refunded, or preceded a redrive. A backoff should omit them.
+    uncounted_attempts: int = 0
 
     @property
     def is_valid(self) -> bool:
@@ -206,6 +208,8 @@ def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
     if message.delay:
         fields["delay_ms"] = encode_duration("delay", message.delay)
     if message.priority != "normal":
+        if not message.priority:
+            raise ValueError(f"priority must be low, normal or high, not {message.priority!r}")
         fields["priority"] = message.priority
     if message.attributes:
         fields["attributes"] = dict(message.attributes)
@@ -247,6 +251,7 @@ def parse_message(fields: Json, sent_at: float) -> Message:
         _deadline=compute_expiry(sent_at, fields),
         key=fields.get("key") or None,
         token=int(fields.get("token", 0)) or None,
+        uncounted_attempts=fields.get("uncounted_attempts", 0),
         last_error=fields.get("last_error", ""),
         attributes=fields.get("attributes", {}),
         group=fields.get("group") or None,

@@ -41,6 +41,7 @@ from ._refunds import create_refund
 from ._renewer import logger
 from ._request_ids import parse_partition_count
 from ._task import Task
+from ._task_timer import DEFAULT_KILL_DELAY, HandlerLimits
 from ._worker import Worker
 from ._worker_group import WorkerGroup
 
@@ -97,6 +98,8 @@ class Queue:
 
         Calls with one `request_id` take effect once within the deduplication window of 5 minutes.
         """
+        if request_id == "":
+            raise ValueError("request_id must not be empty: pass None for a generated one")
         fields: Json = {"messages": [encode_message(message) for message in messages]}
         if not fields["messages"]:
             return []
@@ -170,21 +173,26 @@ class Queue:
         concurrency: int = 1,
         task_timeout: float | None = None,
         grace_period: float | None = None,
+        kill_delay: float | None = DEFAULT_KILL_DELAY,
     ) -> None:
         """Calls `handler` for each task until `stop` is set, also after outages.
 
-        A task is completed when `handler` returns, with the `Completion` that it returns, if any,
-        unless `handler` has ended the task. If `handler` raises, the exception is logged and the
-        task returns to the queue with a backoff. If it returns unfinished work, such as a
-        coroutine, the task returns to the queue and this method raises `TypeError`.
+        A task is completed when `handler` returns, unless `handler` has ended the task. It may
+        return None, a `Completion`, a `FollowUp` or a list of them. If it raises or returns another
+        value, the error is logged and the task returns to the queue with a backoff. If it returns
+        unfinished work, such as a coroutine, the task returns and this method raises `TypeError`.
 
         A `concurrency` above 1 runs that many handlers on threads. A handler that runs for
         `task_timeout` seconds, not counting suspensions, is interrupted and its attempt fails.
         One that still runs `grace_period` seconds after `stop` is set is interrupted too, but its
-        attempt is refunded.
+        attempt is refunded. In both cases its subprocesses are killed, and the task keeps its key
+        until its work has ended. If that takes `kill_delay` seconds, this process exits; with None
+        it waits without limit.
         """
         is_stopping = (stop or threading.Event()).is_set
-        self._run_worker(handler, visibility, is_stopping, concurrency, task_timeout, grace_period)
+        self._run_worker(
+            handler, visibility, is_stopping, concurrency, task_timeout, grace_period, kill_delay
+        )
 
     def _run_worker(
         self,
@@ -194,6 +202,7 @@ class Queue:
         concurrency: int,
         task_timeout: float | None,
         grace_period: float | None,
+        kill_delay: float | None,
         *,
         uses_interrupt: bool = True,
     ) -> None:
@@ -203,6 +212,9 @@ class Queue:
             encode_ttl("task_timeout", task_timeout)
         if grace_period is not None:
             encode_duration("grace_period", grace_period)
+        if kill_delay is not None:
+            encode_ttl("kill_delay", kill_delay)
+        limits = HandlerLimits(task_timeout or math.inf, kill_delay or math.inf, uses_interrupt)
         group = WorkerGroup(is_stopping, grace_period)
 
         def run_loop() -> None:
@@ -215,16 +227,7 @@ class Queue:
                 consumer = Consumer(
                     self._caller, self._path, self._get_owner, group.is_active, slot
                 )
-                Worker(
-                    self.name,
-                    consumer,
-                    handler,
-                    visibility,
-                    task_timeout,
-                    group,
-                    slot,
-                    uses_interrupt,
-                ).run()
+                Worker(self.name, consumer, handler, visibility, limits, group, slot).run()
 
         group.run_loops(run_loop, concurrency)
 
@@ -270,6 +273,8 @@ class Queue:
         """Returns up to `max_messages` of the messages in `state`, or all if that is None."""
         if max_messages is not None and max_messages < 1:
             raise ValueError(f"max_messages must be at least 1, not {max_messages}")
+        if not state:
+            raise ValueError("state must not be empty")
         page_size = min(max_messages or MAX_MESSAGE_PAGE_SIZE, MAX_MESSAGE_PAGE_SIZE)
         return list(itertools.islice(self._iterate_messages(state, page_size), max_messages))
 

@@ -11,10 +11,16 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any, TypeVar
 
-from ._backup import Slot
+from ._backup import NO_KILL, KillOrder, Slot
 from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
 from ._clock import jitter, read_clock
-from ._errors import LeaseLostError, OutcomeUnknownError, UnavailableError, WaylineError
+from ._errors import (
+    AccessDeniedError,
+    LeaseLostError,
+    OutcomeUnknownError,
+    UnavailableError,
+    WaylineError,
+)
 from ._locks import create_reentrant_lock
 from ._notifier import Notifier
 from ._protocol import compute_expiry, get_single_result
@@ -91,7 +97,8 @@ class Renewer:
         self._loss_reason: str | None = None
         self._unknown_ending: str | None = None
         self._backup: Slot | None = None
-        self._timeout_at = math.inf
+        self._kill_order = NO_KILL
+        self._kill_at = math.inf
         self._needs_release = True
         self._lapse_observer_count = 0
         self._is_expiry_known = False
@@ -114,12 +121,35 @@ class Renewer:
             self.start_thread()
         self.check_valid()
 
-    def set_backup(self, slot: Slot | None, task_timeout: float) -> None:
-        """Lets the backup process renew in place of this one, until `stop` or `task_timeout`."""
+    def set_backup(self, slot: Slot | None, kill_order: KillOrder = NO_KILL) -> None:
+        """Lets the backup process renew in place of this one, until `stop`."""
+        if self.is_inherited():
+            return
         with self._lock:
             self._backup = None if self._is_stopped else slot
-            self._timeout_at = self.read_running_clock() + task_timeout
+            self._kill_order = kill_order
+            self._kill_at = self.read_running_clock() + kill_order.delay
             self._update_backup()
+
+    @contextlib.contextmanager
+    def take_over(self, loss_reason: str, kill_order: KillOrder) -> Iterator[None]:
+        """Ends the lease for the application, but keeps it, unreleased, until the block ends."""
+        with self._lock:
+            is_held = self.peek_remaining() is not None
+            successor = Renewer(self._caller, self._name, self._request, self._ttl, self.expires_at)
+            needs_release, self._needs_release = self._needs_release, False
+            if is_held:
+                successor.set_backup(self._backup, kill_order)
+                self._backup = None
+            self.stop(loss_reason)
+        try:
+            if is_held:
+                with contextlib.suppress(RuntimeError):  # The backup process then renews alone.
+                    successor.start_thread()
+            yield
+        finally:
+            successor.stop()
+            self.expires_at, self._needs_release = successor.expires_at, needs_release
 
     def start_thread(self) -> None:
         threading.Thread(target=self._repeat_renewals, name="wayline-renewer", daemon=True).start()
@@ -261,7 +291,9 @@ class Renewer:
                     result = send()
             except OutcomeUnknownError as error:
                 self._unknown_ending = error.message
-                self.stop("a call that releases it has an unknown outcome")
+                # A loss would refund the attempt, and a denied task would be repeated without end.
+                is_denied = isinstance(error, AccessDeniedError)
+                self.stop(None if is_denied else "a call that releases it has an unknown outcome")
                 raise
             except WaylineError:
                 self._unknown_ending = None
@@ -297,9 +329,13 @@ class Renewer:
 
     def _update_backup(self) -> None:
         if self._backup and not self._is_stopped:
-            timeout_at = self._timeout_at + self._past_suspended_duration
             self._backup.publish_renewal(
-                self._request, self._ttl, self.expires_at, self._get_resume_timeout(), timeout_at
+                self._request,
+                self._ttl,
+                self.expires_at,
+                self._get_resume_timeout(),
+                self._kill_at + self._past_suspended_duration,
+                self._kill_order,
             )
 
     def _record_fencing(self, error: LeaseLostError) -> None:

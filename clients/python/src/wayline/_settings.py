@@ -1,11 +1,12 @@
 """Connection settings. Their defaults come from the environment variables that the CLI reads."""
 
+import contextlib
 import logging
 import os
 import re
 import ssl
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -23,6 +24,10 @@ def resolve_addresses(endpoints: str | Iterable[str] | None) -> list[str]:
     return addresses
 
 
+def read_flag(variable: str) -> bool:
+    return os.environ.get(variable, "").lower() not in ("", "false", "0")
+
+
 class ReloadingValue(Generic[_T]):
     """A credential that is loaded again when one of its files has changed."""
 
@@ -36,9 +41,7 @@ class ReloadingValue(Generic[_T]):
     def get_value(self) -> _T:
         if self.paths and (versions := self._read_versions()) != self._versions:
             try:
-                if not (value := self._load_value()):  # A rewrite truncates the file first.
-                    raise ValueError(f"{self.paths[0]} is empty")
-                self._value, self._versions, self._last_failure = value, versions, ""
+                self._value, self._versions, self._last_failure = self._load_value(), versions, ""
             except (OSError, ValueError) as error:
                 # The error can be transient, so each call loads again, but only one logs it.
                 if (failure := f"keeping the previous credentials: {error}") != self._last_failure:
@@ -58,16 +61,29 @@ class ReloadingValue(Generic[_T]):
 
 def resolve_bearer_token(bearer_token: str | None) -> ReloadingValue[str]:
     if bearer_token is None and (path := os.environ.get("WAYLINE_BEARER_TOKEN_FILE")):
-        return ReloadingValue(lambda: _parse_bearer_token(Path(path).read_text("utf-8")), path)
+        return ReloadingValue(lambda: _load_bearer_token(path), path)
     text = os.environ.get("WAYLINE_BEARER_TOKEN", "") if bearer_token is None else bearer_token
     return ReloadingValue(lambda: _parse_bearer_token(text))
 
 
-def _parse_bearer_token(text: str) -> str:
+def _load_bearer_token(path: str) -> str:
+    if bearer_token := _parse_bearer_token(_read_text(path), f"the bearer token in {path}"):
+        return bearer_token
+    raise ValueError(f"the bearer token file {path} is empty")
+
+
+def _read_text(path: str) -> str:
+    try:
+        return Path(path).read_text("utf-8")
+    except UnicodeDecodeError:
+        raise ValueError(f"{path} is not UTF-8 text; save it with that encoding") from None
+
+
+def _parse_bearer_token(text: str, name: str = "bearer_token") -> str:
     bearer_token = text.strip("\ufeff \t\r\n")
     # The error that http.client raises for an invalid header would contain the secret.
     if not re.fullmatch("[!-~]*", bearer_token):
-        raise ValueError("bearer_token must be printable ASCII without spaces")
+        raise ValueError(f"{name} must be printable ASCII without spaces")
     return bearer_token
 
 
@@ -75,18 +91,38 @@ def resolve_tls(tls: ssl.SSLContext | bool | None) -> ReloadingValue[ssl.SSLCont
     if isinstance(tls, ssl.SSLContext):
         return ReloadingValue(lambda: tls)
     paths = [os.environ.get(f"WAYLINE_TLS_{suffix}") or None for suffix in ("CA", "CERT", "KEY")]
-    is_default = any(paths) or os.environ.get("WAYLINE_TLS", "").lower() not in ("", "false", "0")
+    is_default = any(paths) or read_flag("WAYLINE_TLS")
     if not (is_default if tls is None else tls):
         return None
     return ReloadingValue(lambda: _load_tls(*paths), *paths)
 
 
 def _load_tls(authority: str | None, certificate: str | None, key: str | None) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=authority)
+    with _explain_failure("a PEM certificate", authority):
+        context = ssl.create_default_context(cafile=authority)
     # Python 3.13 sets this flag, which refuses authorities that the servers and the CLI accept.
     context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     if certificate and key:
-        context.load_cert_chain(certificate, key)
+
+        def refuse_password() -> str:
+            raise ValueError(f"{key} is encrypted; expected an unencrypted PEM key")
+
+        with _explain_failure("a PEM certificate and its key", certificate, key):
+            context.load_cert_chain(certificate, key, refuse_password)
     elif certificate or key:
         raise ValueError("WAYLINE_TLS_CERT and WAYLINE_TLS_KEY must be set together")
     return context
+
+
+@contextlib.contextmanager
+def _explain_failure(expected_content: str, *optional_paths: str | None) -> Iterator[None]:
+    """OpenSSL's errors name no file."""
+    paths = [path for path in optional_paths if path]
+    try:
+        yield
+    except OSError as error:
+        for path in paths:
+            if not Path(path).is_fifo():  # A pipe can be read only once.
+                _read_text(path)
+        message = f"expected {expected_content} in {' and '.join(paths)}: {error}"
+        raise ValueError(message) from error

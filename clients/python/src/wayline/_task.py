@@ -3,16 +3,17 @@
 import functools
 import hashlib
 import json
-import traceback
+import os
 from collections.abc import Callable, Iterable
 from types import TracebackType
 
 from . import _state
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import jitter
+from ._error_text import format_error
 from ._errors import OutcomeUnknownError, WaylineError
 from ._lease import LeaseHandle
-from ._models import Completion, FollowUp, encode_message, parse_message
+from ._models import Completion, FollowUp, State, StateInfo, encode_message, parse_message
 from ._protocol import (
     MAX_INLINE_STATE_BYTES,
     Json,
@@ -48,6 +49,8 @@ class Task(LeaseHandle):
         """The number of this delivery, from 1."""
         self.last_error = message.last_error
         """The `error` of an earlier attempt's nack."""
+        self._failure_count = message.attempt - 1 - message.uncounted_attempts
+        self._has_progress = bool((delivery.get("state") or {}).get("is_progress"))
         self._receipt = message.receipt
         self._queue_path = queue_path
         self._needs_completion = True
@@ -61,6 +64,18 @@ class Task(LeaseHandle):
         )
         renewer = Renewer(caller, name, extension, visibility, message._deadline)
         super().__init__(caller, message.key or "", delivery, renewer)
+
+    def read_progress(self) -> State | None:
+        """Returns the key's state if an attempt of this message wrote it, else None.
+
+        Resume from this. `read_state` also returns what the key's other tasks have written.
+        """
+        state = self.read_state()
+        return state if self._is_progress(state) else None
+
+    def download_progress(self, path: str | os.PathLike[str]) -> StateInfo | None:
+        """Like `download_state`, for the state that an earlier attempt of this message wrote."""
+        return self.download_state(path) if self._has_progress else None
 
     def complete(
         self, state: _state.StateSource | None = None, *, follow_ups: Iterable[FollowUp] = ()
@@ -78,13 +93,13 @@ class Task(LeaseHandle):
     ) -> None:
         """Returns the task to its queue, unless it has ended already.
 
-        The default `delay` doubles with each attempt from 1 s to 5 minutes, less up to half. The
+        The default `delay` doubles with each failure from 1 s to 5 minutes, less up to half. The
         first 4 KiB of `error` are stored with the message. With `refund_attempt`, the attempt does
         not count toward the queue's `max_attempts`.
         """
         self._needs_completion = False
         if delay is None:
-            max_delay = min(2 ** min(self.attempt - 1, 16), _MAX_REDELIVERY_DELAY)
+            max_delay = min(2 ** min(self._failure_count, 16), _MAX_REDELIVERY_DELAY)
             delay = jitter.uniform(max_delay / 2, max_delay)
         self._end_lease(self._create_request("nack", **encode_nack(delay, error, refund_attempt)))
 
@@ -110,6 +125,11 @@ class Task(LeaseHandle):
                 self._fail_attempt(error)
             else:
                 self._refund_attempt(error)  # KeyboardInterrupt is not the task's failure.
+
+    def _is_progress(self, state: StateInfo | None) -> bool:
+        """Only this delivery's token can have replaced the state that came with it."""
+        granted_version = self.initial_state.version if self.initial_state else 0
+        return state is not None and (self._has_progress or state.version != granted_version)
 
     def _send_completion(
         self,
@@ -168,7 +188,7 @@ class Task(LeaseHandle):
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""
         try:
             delay = 0 if refund_attempt else None
-            self.nack(delay, error=_format_error(cause), refund_attempt=refund_attempt)
+            self.nack(delay, error=format_error(cause), refund_attempt=refund_attempt)
         except WaylineError as error:
             logger.warning("nack of message %s failed: %s", self.message_id, error)
 
@@ -200,11 +220,3 @@ class Task(LeaseHandle):
         if self._is_grace_period_over():
             self._was_stopped = True
             raise TimeoutError("the worker's grace_period ended during the checkpoint's upload")
-
-
-def _format_error(error: BaseException | None) -> str:
-    """The exception precedes its stack, innermost frame first, so that truncation keeps it."""
-    if error is None:
-        return ""
-    frames = reversed(traceback.format_tb(error.__traceback__))
-    return "".join([*traceback.format_exception_only(error), *frames])

@@ -1,162 +1,192 @@
-"""Ends a handler that exceeds its `task_timeout` or `grace_period`. See journal/bad-workers.md."""
+"""Ends a handler's work at its `task_timeout` or `grace_period`, and holds its key until then.
+
+See journal/decisions/ending-a-handlers-work.md.
+"""
 
 import asyncio
-import contextlib
 import math
+import os
 import signal
 import threading
 from collections.abc import Callable
-from types import FrameType
+from dataclasses import dataclass
 
+from ._backup import KillOrder, Slot
+from ._caller import close_all_callers
 from ._clock import read_clock
-from ._frames import get_thread_frame
-from ._locks import create_reentrant_lock
+from ._handler_work import HandlerWork, record_work
+from ._interrupters import HandlerInterrupt, Interrupter, create_interrupter, is_gevent_active
 from ._notifier import Notifier
+from ._processes import kill_tree
 from ._renewer import logger
 from ._task import Task
 
+DEFAULT_KILL_DELAY = 30.0
+_EXIT_STATUS = 124
 _MIN_WAIT_DURATION = 0.01
 _MAX_WAIT_DURATION = 0.25
-_MAX_INTERRUPT_DELAY = 2.0
-# Handlers and their libraries often use SIGALRM themselves.
-_SIGNAL = signal.SIGVTALRM
+_SCAN_INTERVAL = 0.1
+_MAX_TERMINATION_DURATION = 5.0
 
 
-class _TimeoutInterrupt(BaseException):
-    """Not an `Exception`, so that a handler's retry loop does not swallow it."""
+@dataclass(frozen=True)
+class HandlerLimits:
+    """The arguments of `run_worker`, with infinity for no limit."""
+
+    task_timeout: float
+    kill_delay: float
+    # False if the handler polls for its timeout.
+    uses_interrupt: bool
 
 
 class TaskTimer:
-    """Calls a handler once on this thread, and raises an exception in it at the timeout.
-
-    On the main thread that also ends a blocking call. Another thread gets the exception when it
-    next runs Python code. With `uses_interrupt` false, the handler polls for the timeout instead.
-    """
+    """Calls a handler once on this thread, while another thread watches its limits."""
 
     def __init__(
         self,
         task: Task,
-        timeout: float,
+        limits: HandlerLimits,
         is_grace_period_over: Callable[[], bool],
-        *,
-        uses_interrupt: bool,
+        backup_slot: Slot | None,
     ) -> None:
         self._task = task
+        self._limits = limits
         self._is_grace_period_over = is_grace_period_over
-        self._timeout_at = task._renewer.read_running_clock() + timeout
-        self._error = TimeoutError(f"the handler exceeded its task_timeout of {timeout} s")
-        self._thread_id = threading.get_ident()
-        self._uses_interrupt = uses_interrupt
-        self._uses_signal = uses_interrupt and threading.current_thread() is threading.main_thread()
-        self._lock = create_reentrant_lock()
+        self._backup_slot = backup_slot
+        self._timeout_at = task._renewer.read_running_clock() + limits.task_timeout
+        self._error = TimeoutError(
+            f"the handler exceeded its task_timeout of {limits.task_timeout} s"
+        )
+        self._work = HandlerWork(owns_thread=not is_gevent_active())
+        self._interrupter = Interrupter()
         self._notifier = Notifier()
+        # Each thread's decision whether the handler is overdue. The first one counts.
+        self._decisions: list[bool] = []
         self._has_returned = False
-        self._was_interrupted = False
-        self._interrupt_deadline = math.inf
+        self._has_work_ended = False
 
     def call_handler(self, handler: Callable[[Task], object]) -> object:
-        """Raises `TimeoutError` after the timeout, whatever the handler has returned."""
-        if self._uses_signal:
-            previous_handler = signal.signal(_SIGNAL, self._handle_signal)
+        """After a limit, raises `TimeoutError` once the handler's work has ended."""
+        delay = self._limits.task_timeout + self._limits.kill_delay
+        self._task._renewer.set_backup(self._backup_slot, self._create_kill_order(delay))
         watcher = threading.Thread(target=self._watch_handler, name="wayline-timer", daemon=True)
         try:
             try:
                 watcher.start()
-                result = handler(self._task)
+                if self._limits.uses_interrupt:
+                    self._interrupter = create_interrupter(self._is_overdue)
+                with record_work(self._work):
+                    result = handler(self._task)
             finally:
                 self._disarm_timer()
-        except (_TimeoutInterrupt, Exception, asyncio.CancelledError) as error:
-            if self._task._has_timed_out:
+        except (HandlerInterrupt, Exception, asyncio.CancelledError) as error:
+            if self._record_return():
                 raise self._error.with_traceback(error.__traceback__) from None
             raise
         finally:
-            self._disarm_timer()  # The one interrupt may have ended the first call.
-            if self._uses_signal:
-                signal.signal(_SIGNAL, previous_handler)
-        if self._task._has_timed_out:
+            self._disarm_timer()  # An interrupt may have ended the first call.
+            self._interrupter.close()
+            if self._record_return() and watcher.ident is not None:
+                self._wait_for_work()
+            self._task._renewer.set_backup(self._backup_slot)
+        if self._record_return():
             raise self._error
         return result
+
+    def _disarm_timer(self) -> None:
+        if not self._task._renewer.is_inherited():
+            self._interrupter.disarm()
+
+    def _record_return(self) -> bool:
+        """Returns whether the handler was overdue."""
+        if self._task._renewer.is_inherited():
+            return False
+        if not self._decisions:
+            # A handler that held the GIL has kept the watcher from running.
+            self._decisions.append(self._interrupter.has_raised or self._get_remaining() <= 0)
+        self._has_returned = True
+        self._notifier.notify_all()
+        return self._decisions[0]
+
+    def _wait_for_work(self) -> None:
+        try:
+            self._notifier.wait_for(lambda: self._has_work_ended)
+        except BaseException:
+            self._work.processes.send_signal(signal.SIGKILL)  # The process is about to exit.
+            raise
 
     def _get_remaining(self) -> float:
         return self._timeout_at - self._task._renewer.read_running_clock()
 
+    def _is_overdue(self) -> bool:
+        return self._get_remaining() <= 0 or self._is_grace_period_over()
+
     def _watch_handler(self) -> None:
         deadline = math.inf
         while (remaining := min(self._get_remaining(), deadline - read_clock())) > 0:
-            if self._is_grace_period_over():
+            if self._has_returned or self._is_grace_period_over():
                 break
             if self._task._renewer.peek_remaining() is None:
                 # The running clock of an ended lease stands still, but its handler can hang too.
                 deadline = read_clock() + remaining
-            if self._wait_for_return(min(max(remaining, _MIN_WAIT_DURATION), _MAX_WAIT_DURATION)):
-                return
-        with self._lock:
-            if self._has_returned:
-                return
-            if remaining > 0:
-                self._task._was_stopped = True
-                self._error = TimeoutError("the worker was stopped, and its grace_period has ended")
-            self._task._has_timed_out = True
-            self._task._renewer.stop(str(self._error))
-        self._interrupt_deadline = read_clock() + _MAX_INTERRUPT_DELAY
-        # A handler that goes on may rely on the lease until its validity ends.
-        expires_at = self._task._renewer.expires_at
-        while self._uses_interrupt and not self._was_interrupted:
-            # A main thread in a long C call keeps the last signal pending.
-            is_last = read_clock() >= self._interrupt_deadline
-            self._send_interrupt()
-            if is_last or self._wait_for_return(_MIN_WAIT_DURATION):
-                break
-        if not self._wait_for_return(expires_at - read_clock()):
-            logger.error("task with key %r is still running: %s", self._task.key, self._error)
-            self._task._fail_attempt(self._error)
-
-    def _wait_for_return(self, timeout: float) -> bool:
-        return self._notifier.wait_for(lambda: self._has_returned, timeout)
-
-    def _send_interrupt(self) -> None:
-        with self._lock:
-            if self._has_returned:
-                return
-            if self._uses_signal:
-                signal.pthread_kill(self._thread_id, _SIGNAL)
-            elif self._is_interruptible(get_thread_frame(self._thread_id)):
-                self._was_interrupted = True
-                _set_async_exception(self._thread_id, _TimeoutInterrupt)
-
-    def _handle_signal(self, number: int, frame: FrameType | None) -> None:
-        if not (self._has_returned or self._was_interrupted) and self._is_interruptible(frame):
-            self._was_interrupted = True
-            raise _TimeoutInterrupt
-
-    def _is_interruptible(self, frame: FrameType | None) -> bool:
-        return not _may_leak_lock(frame) or read_clock() >= self._interrupt_deadline
-
-    def _disarm_timer(self) -> None:
-        if self._task._renewer.is_inherited():
+            duration = min(max(remaining, _MIN_WAIT_DURATION), _MAX_WAIT_DURATION)
+            self._notifier.wait_for(lambda: self._has_returned, duration)
+        self._decisions.append(True)
+        if not self._decisions[0]:
             return
-        with self._lock:
-            self._has_returned = True
+        if remaining > 0:
+            self._task._was_stopped = True
+            self._error.args = ("the worker was stopped, and its grace_period has ended",)
+        # A handler that has ended its task holds no key, and is no reason to end the process.
+        kill_delay = self._limits.kill_delay if self._task._needs_completion else math.inf
+        try:
+            with self._task._renewer.take_over(
+                str(self._error), self._create_kill_order(kill_delay)
+            ):
+                self._end_work(read_clock() + kill_delay)
+        finally:
+            self._has_work_ended = True
             self._notifier.notify_all()
-            if not self._task._has_timed_out:
-                # A handler that held the GIL has kept the watcher from running.
-                self._task._has_timed_out = self._get_remaining() <= 0
-            elif self._was_interrupted and not self._uses_signal:
-                _set_async_exception(self._thread_id, None)
 
+    def _create_kill_order(self, delay: float) -> KillOrder:
+        error = f"TimeoutError: {self._error}, and did not end, so its process was killed"
+        return KillOrder(delay, error, refund_attempt=self._task._was_stopped)
 
-def _may_leak_lock(frame: FrameType | None) -> bool:
-    """Returns whether `frame` can be between taking a lock and the `try` that releases it."""
-    if frame is None:
-        return False
-    module, function = frame.f_globals.get("__name__"), frame.f_code.co_name
-    return module == "logging" or (module == "threading" and function in ("__enter__", "__exit__"))
+    def _end_work(self, exit_at: float) -> None:
+        """Returns once the handler has returned, and nothing that it started still runs."""
+        self._work.find_remaining()  # The handler's cleanup could leave orphans.
+        self._task._has_timed_out = True
+        self._interrupter.send_interrupt()
+        self._work.processes.send_signal(signal.SIGTERM)
+        kill_at = read_clock() + min(_MAX_TERMINATION_DURATION, self._limits.kill_delay / 2)
+        is_reported = False
+        while True:
+            scan_at = read_clock() + _SCAN_INTERVAL
+            while not self._has_returned and read_clock() < scan_at:
+                self._notifier.wait_for(lambda: self._has_returned, _MIN_WAIT_DURATION)
+                self._interrupter.send_interrupt()
+            has_returned = self._has_returned
+            if not self._work.find_remaining() and has_returned:
+                return
+            if read_clock() >= kill_at:
+                # The process's end would free the key beside a subprocess of another user.
+                if self._work.processes.send_signal(signal.SIGKILL) and read_clock() >= exit_at:
+                    self._exit_process()
+                if not is_reported:
+                    is_reported = True
+                    message = "the task with key %r keeps its key until its work has ended: %s"
+                    logger.error(message, self._task.key, self._error)
+            self._notifier.wait_for(lambda: False, scan_at - read_clock())
 
-
-def _set_async_exception(thread_id: int, error_type: type[BaseException] | None) -> None:
-    """None withdraws a pending exception. Does nothing without CPython's `ctypes.pythonapi`."""
-    with contextlib.suppress(ImportError, AttributeError):
-        import ctypes
-
-        argument = ctypes.py_object(error_type) if error_type else None
-        ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(thread_id), argument)
+    def _exit_process(self) -> None:
+        """Nothing else ends a thread. The backup process then returns this process's tasks."""
+        message = (
+            f"wayline: exiting, because the handler of the task with key {self._task.key!r} still"
+            f" runs {self._limits.kill_delay} s (kill_delay) after this error: {self._error}\n"
+        )
+        try:
+            close_all_callers()  # Another handler must not complete when its subprocess is killed.
+            kill_tree(os.getpid())
+            os.write(2, message.encode(errors="replace"))  # The handler may hold a lock of logging.
+        finally:
+            os._exit(_EXIT_STATUS)

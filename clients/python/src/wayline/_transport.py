@@ -38,7 +38,8 @@ _PROXY_FAILURE_CODES = {
     414: "TOO_LARGE",
     431: "TOO_LARGE",
 }
-# A server sends one of these with status 401, 429 or 503. An HTTP proxy rewrites that header.
+_UNSETTLING_CODES = ("UNAVAILABLE", "OVERLOADED", "UNAUTHENTICATED", "PERMISSION_DENIED")
+# A server sends one of these with those codes. An HTTP proxy rewrites that header.
 _DIRECT_CONNECTION_HEADERS = ("keep-alive, wayline-direct", "close, wayline-direct")
 
 _all_connections: weakref.WeakSet[http.client.HTTPConnection] = weakref.WeakSet()
@@ -97,8 +98,11 @@ def _translate_network_errors(address: str, code: str) -> Iterator[None]:
 class Response:
     """A response whose body has not been read yet."""
 
-    def __init__(self, address: str, response: http.client.HTTPResponse) -> None:
+    def __init__(
+        self, address: str, response: http.client.HTTPResponse, assume_proxy: bool
+    ) -> None:
         self._address = address
+        self._assume_proxy = assume_proxy
         self._response = response
         self.headers = response.headers
 
@@ -123,9 +127,9 @@ class Response:
         if "code" in body and "outcome" in body:
             code = "OUTCOME_UNKNOWN" if body["outcome"] == "unknown" else body["code"]
             # A proxy may have repeated an applied request on a server that cannot read its record.
-            may_answer_copy = (
-                code in ("UNAVAILABLE", "OVERLOADED", "UNAUTHENTICATED")
-                and self.headers.get("Connection") not in _DIRECT_CONNECTION_HEADERS
+            may_answer_copy = code in _UNSETTLING_CODES and (
+                self._assume_proxy
+                or self.headers.get("Connection") not in _DIRECT_CONNECTION_HEADERS
             )
             error = create_error(body.get("message", ""), code)
             return AttemptError(error, body, may_answer_copy=may_answer_copy)
@@ -160,7 +164,9 @@ class Endpoint:
         address: str,
         tls: ReloadingValue[ssl.SSLContext] | None,
         bearer_token: ReloadingValue[str],
+        assume_proxy: bool = False,
     ) -> None:
+        self._assume_proxy = assume_proxy
         self._idle_connections: list[_Connection] = []
         url = urllib.parse.urlsplit(f"//{address}")
         if url.netloc != address or not url.hostname or not url.port:
@@ -202,7 +208,7 @@ class Endpoint:
                 http_response = connection.getresponse()
             self.has_responded = True
             with http_response:
-                response = Response(self.address, http_response)
+                response = Response(self.address, http_response, self._assume_proxy)
                 failure = None if http_response.status == 200 else response.read_failure()
                 if failure is None:
                     yield response

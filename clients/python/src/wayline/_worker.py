@@ -1,57 +1,30 @@
-"""The loop of `Queue.run_worker`, and what a handler's return or exception means."""
+"""The loop of `Queue.run_worker`, and what a handler's exception means."""
 
-import asyncio
-import functools
 import inspect
-import io
 import itertools
 import math
 import os
 import signal
-import subprocess
-import threading
 import traceback
-from collections import UserList, deque
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
-from multiprocessing.pool import AsyncResult
-from multiprocessing.process import BaseProcess
 
 from ._background import REFUND_TIMEOUT, ThreadStartError, run_cleanup, start_thread
 from ._backup import Slot
 from ._clock import jitter
 from ._consumer import Consumer
-from ._errors import DataCorruptedError, OutcomeUnknownError, UnavailableError
-from ._models import Completion
+from ._errors import AccessDeniedError, DataCorruptedError, OutcomeUnknownError, UnavailableError
+from ._handler_results import DeferredWorkError, check_finished, create_completion
 from ._notifier import Notifier
 from ._renewer import logger
 from ._task import Task
-from ._task_timer import TaskTimer
+from ._task_timer import HandlerLimits, TaskTimer
 from ._worker_group import WorkerGroup
 
 # An idle worker notices its stop event after at most this many seconds.
 _POLL_DURATION = 5.0
 _STOP_POLL_INTERVAL = 0.1
-_REPORT_TYPES: tuple[type[Iterable[object]], ...] = (
-    dict,
-    set,
-    frozenset,
-    deque,
-    UserList,
-    type({}.keys()),
-    type({}.values()),
-)
-
-
-class _DeferredWorkError(TypeError):
-    """Ends the worker, because the handler would fail every task in the same way."""
-
-    def __init__(self, cause: str) -> None:
-        super().__init__(
-            f"handler {cause}, so its return does not mean that the work is done; wait for the"
-            " work in the handler, for example with asyncio.run()"
-        )
 
 
 @dataclass
@@ -60,10 +33,9 @@ class Worker:
     consumer: Consumer
     handler: Callable[[Task], object]
     visibility: float
-    task_timeout: float | None
+    limits: HandlerLimits
     group: WorkerGroup
     backup_slot: Slot | None
-    uses_interrupt: bool
     _polled_task: Task | None = None  # Set until the task's `with` block owns it.
 
     def run(self) -> None:
@@ -72,7 +44,7 @@ class Worker:
             or inspect.isgeneratorfunction(self.handler)
             or inspect.isasyncgenfunction(self.handler)
         ):
-            raise _DeferredWorkError("is a coroutine or generator function")
+            raise DeferredWorkError("is a coroutine or generator function")
         process_id = os.getpid()  # A child that the handler forks must not become a second worker.
         try:
             self._process_tasks(process_id)
@@ -118,6 +90,8 @@ class Worker:
             ThreadStartError,
             UnavailableError,
         ) as error:
+            if isinstance(error, AccessDeniedError):
+                raise
             # A damaged object holds only some of the messages; the others are delivered.
             logger.warning("dequeue from queue %r failed: %s", self.queue_name, error)
             self.group.pause_loop(jitter.uniform(0, _POLL_DURATION))
@@ -160,28 +134,23 @@ class Worker:
         with task:
             self._polled_task = None
             self.consumer.end_completion()
-            task._renewer.set_backup(self.backup_slot, self.task_timeout or math.inf)
+            task._renewer.set_backup(self.backup_slot)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()
             # After a stop, its handler could outlast the grace period.
             if is_claimed or not self.group.is_active():
                 task._refund_attempt(None)
                 return None
             try:
-                if self.task_timeout is None and self.group.grace_period is None:
+                if self.limits.task_timeout == math.inf and self.group.grace_period is None:
                     result = self.handler(task)
                 else:
-                    timeout = self.task_timeout or math.inf
-                    timer = TaskTimer(
-                        task,
-                        timeout,
-                        self.group.is_grace_period_over,
-                        uses_interrupt=self.uses_interrupt,
-                    )
+                    is_over = self.group.is_grace_period_over
+                    timer = TaskTimer(task, self.limits, is_over, self.backup_slot)
                     result = timer.call_handler(self.handler)
-                if _is_deferred_work(result):
-                    if inspect.iscoroutine(result):
-                        result.close()
-                    raise _DeferredWorkError(f"returned {result!r}")
+                check_finished(result)
+                if not task._needs_completion or task._renewer.is_inherited():
+                    return None
+                completion = create_completion(result)
             except BaseException as error:
                 if _ends_worker(error):
                     task._refund_attempt(error)
@@ -190,74 +159,16 @@ class Worker:
                 raise
             # Not earlier, because a handler could take the upload's error for a failure.
             task._is_grace_period_over = self.group.is_grace_period_over
-            completion = result if isinstance(result, Completion) else Completion()
-            if not task._needs_completion or task._renewer.is_inherited():
-                return None
             if not self.group.is_active():
                 task._send_completion(completion)
                 return None
             return self.consumer.complete_and_receive(task, completion, self.visibility)
 
 
-def _is_deferred_work(result: object) -> bool:
-    """Returns whether `result` has work that has not ended. Raises the error of a failed future.
-
-    A dict, set or deque is usually a report, so in one only work that is running counts.
-    """
-    remaining = [(result, False)]
-    # A container can contain itself. Its reference here keeps its ID from being reused.
-    visited: dict[tuple[int, bool], object] = {}
-    while remaining:
-        value, is_in_report = remaining.pop()
-        if (id(value), is_in_report) in visited:
-            continue
-        if (members := _list_members(value, ignores_failure=is_in_report)) is not None:
-            visited[id(value), is_in_report] = value
-            is_in_report |= isinstance(value, _REPORT_TYPES)
-            remaining.extend((member, is_in_report) for member in members)
-        elif _is_running(value) or (not is_in_report and _is_unstarted(value)):
-            return True
-    return False
-
-
-def _list_members(value: object, *, ignores_failure: bool) -> Iterable[object] | None:
-    """Returns the members of a container or the result of a finished future, else None."""
-    match value:
-        case Future() | asyncio.Future() if value.done():
-            is_ignored = ignores_failure and (value.cancelled() or value.exception() is not None)
-            return [] if is_ignored else [value.result()]
-        case AsyncResult() if value.ready():
-            return [] if ignores_failure and not value.successful() else [value.get()]
-        case dict():  # Another mapping, or an overridden method, can do I/O.
-            return [*dict.keys(value), *dict.values(value)]
-        case list() | tuple():
-            return value
-    return value if isinstance(value, _REPORT_TYPES) else None
-
-
-def _is_running(value: object) -> bool:
-    match value:
-        case threading.Thread() | BaseProcess():
-            return value.is_alive()
-        case subprocess.Popen():
-            return value.returncode is None
-    return isinstance(value, Future | AsyncResult) or inspect.isawaitable(value)
-
-
-def _is_unstarted(value: object) -> bool:
-    match value:
-        case io.IOBase():
-            return False
-        case threading.Thread() | BaseProcess():
-            return value.ident is None
-    is_lazy = isinstance(value, Iterator | AsyncIterator | functools.partial)
-    return is_lazy or inspect.isroutine(value)
-
-
 def _ends_worker(error: BaseException) -> bool:
     """`SystemExit` is a task's failure, as from argparse, unless a signal handler raised it."""
     if not isinstance(error, SystemExit):
-        return isinstance(error, KeyboardInterrupt | _DeferredWorkError)
+        return isinstance(error, KeyboardInterrupt | DeferredWorkError)
     frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
     # The interpreter passes the interrupted frame to a signal handler. The handler may have
     # deleted that argument, or have unregistered itself, so either sign is sufficient.

@@ -12,6 +12,7 @@ from .._background import REFUND_TIMEOUT, delay_exit, run_cleanup, start_thread
 from .._clock import read_clock
 from .._models import KeyInfo, Message
 from .._protocol import DEFAULT_TTL
+from .._task_timer import DEFAULT_KILL_DELAY
 from ._lease import Lease, Task
 from ._threads import Wrapper, delay_exit_after_close, run_call, wrap_method
 from ._worker import HandlerCall
@@ -68,6 +69,7 @@ class Queue(Wrapper[_queue.Queue]):
         concurrency: int = 1,
         task_timeout: float | None = None,
         grace_period: float | None = None,
+        kill_delay: float | None = DEFAULT_KILL_DELAY,
     ) -> None:
         """Awaits `handler` for each task. It is cancelled at a loss and at `task_timeout`.
 
@@ -103,6 +105,7 @@ class Queue(Wrapper[_queue.Queue]):
                 concurrency,
                 task_timeout,
                 grace_period,
+                kill_delay,
                 uses_interrupt=False,
             )
         )

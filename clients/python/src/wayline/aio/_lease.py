@@ -80,6 +80,8 @@ class Task(_LeaseHandle[_task.Task]):
         self.attempt = blocking.attempt
         self.last_error = blocking.last_error
 
+    read_progress = wrap_method(_task.Task.read_progress)
+    download_progress = wrap_method(_task.Task.download_progress)
     complete = wrap_method(_task.Task.complete)
     nack = wrap_method(_task.Task.nack, ends_grant=True)
 

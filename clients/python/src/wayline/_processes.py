@@ -1,0 +1,99 @@
+"""Finds and signals trees of processes."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+BACKUP_VARIABLE = "WAYLINE_BACKUP_SETTINGS"
+_POLL_INTERVAL = 0.02
+
+
+class _Process(NamedTuple):
+    parent_id: int
+    started_at: bytes  # It tells a process from a later one with its ID.
+
+
+def read_process_file(process_id: int, name: str) -> bytes:
+    """Returns no bytes if the process has ended, or the system has no `/proc`."""
+    try:
+        return Path(f"/proc/{process_id}/{name}").read_bytes()
+    except OSError:
+        return b""
+
+
+def _list_processes() -> dict[int, _Process]:
+    """Omits zombies, which do no work."""
+    if sys.platform == "linux":
+        rows = [
+            [path.name.encode(), fields[0], fields[1], fields[19]]
+            for path in Path("/proc").iterdir()
+            if path.name.isdigit()
+            and (fields := read_process_file(int(path.name), "stat").rpartition(b")")[2].split())
+        ]
+    else:
+        command = ["ps", "-A", "-opid=", "-ostate=", "-oppid=", "-olstart="]
+        rows = [line.split(maxsplit=3) for line in subprocess.check_output(command).splitlines()]
+    return {int(row[0]): _Process(int(row[2]), row[3]) for row in rows if row[1][:1] not in b"ZX"}
+
+
+class ProcessTree:
+    """Remembers its members, because one whose parent ends is no longer a descendant."""
+
+    def __init__(self) -> None:
+        self._members: dict[int, _Process] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._members)
+
+    def update_members(self, root_ids: Iterable[int], variable: str | None = None) -> None:
+        """Drops ended members. Adds `root_ids`, the processes whose environment has `variable`
+        (`NAME=value`), and all descendants, except this process and backup processes.
+        """
+        processes = _list_processes()
+        child_ids = defaultdict(list)
+        remaining_ids = [process_id for process_id in root_ids if process_id in processes]
+        for process_id, process in processes.items():
+            child_ids[process.parent_id].append(process_id)
+            member = self._members.get(process_id)
+            if (member and member.started_at == process.started_at) or (
+                variable and _has_variable(process_id, f"{variable}\0")
+            ):
+                remaining_ids.append(process_id)
+        members = {}
+        while remaining_ids:
+            process_id = remaining_ids.pop()
+            remaining_ids += child_ids.pop(process_id, [])
+            if process_id != os.getpid() and not _has_variable(process_id, f"{BACKUP_VARIABLE}="):
+                members[process_id] = processes[process_id]
+        self._members = members
+
+    def send_signal(self, number: int) -> bool:
+        """Returns False if a member belongs to another user."""
+        is_permitted = True
+        for process_id in self._members:
+            try:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id, number)
+            except PermissionError:
+                is_permitted = False
+        return is_permitted
+
+
+def kill_tree(root_id: int) -> None:
+    """Kills `root_id` and its descendants, except this process, and waits until they have ended."""
+    tree = ProcessTree()
+    tree.update_members([root_id])
+    while tree and tree.send_signal(signal.SIGKILL):
+        time.sleep(_POLL_INTERVAL)
+        tree.update_members([])
+
+
+def _has_variable(process_id: int, prefix: str) -> bool:
+    return f"\0{prefix}".encode() in b"\0" + read_process_file(process_id, "environ")
