@@ -146,7 +146,9 @@ final class BatchEnqueuer {
       Failure failure = e.getFailure();
       // The status of a refusal would say that a plain repeat is safe.
       FailureCode code =
-          Failures.isRetryable(failure.getCode()) ? FailureCode.OUTCOME_UNKNOWN : failure.getCode();
+          Failures.isRetryable(failure.getCode()) || e.isOutcomeUnknown()
+              ? FailureCode.OUTCOME_UNKNOWN
+              : failure.getCode();
       throw new WaylineException(
           Failures.create(code, failure.getMessage() + describeRemedy(failure.getCode(), roundId)));
     }

@@ -80,6 +80,12 @@ final class ConnectionOptions {
       description = "The private key of --tls-cert (PKCS #8 PEM).")
   @Nullable Path privateKey;
 
+  @Option(
+      names = "--assume-proxy",
+      scope = INHERIT,
+      description = "Report outcomes as through a proxy that may repeat requests.")
+  boolean assumesProxy;
+
   /** Set by the commands that have {@link Job.Options}. */
   Duration resumeTimeout = Duration.ZERO;
 
@@ -101,7 +107,7 @@ final class ConnectionOptions {
     }
     // Any other value enables TLS, so that a spelling such as "1" never sends a token in plain
     // text.
-    if (usesTls || !System.getenv().getOrDefault("WAYLINE_TLS", "").matches("(?i)|false|0")) {
+    if (usesTls || readFlag("WAYLINE_TLS")) {
       builder.enableTls();
     }
     if (trustedCertificates != null) {
@@ -112,7 +118,14 @@ final class ConnectionOptions {
     } else if (certificateChain != null || privateKey != null) {
       throw new IllegalArgumentException("--tls-cert and --tls-key must be given together");
     }
+    if (assumesProxy || readFlag("WAYLINE_ASSUME_PROXY")) {
+      builder.assumeProxy();
+    }
     return builder.build();
+  }
+
+  private static boolean readFlag(String variable) {
+    return !System.getenv().getOrDefault(variable, "").matches("(?i)|false|0");
   }
 
   /** Returns the variables that make a nested {@code wayline} command call the same cluster. */
@@ -120,6 +133,9 @@ final class ConnectionOptions {
     Map<String, String> environment = new HashMap<>(Map.of("WAYLINE_ENDPOINTS", endpoints));
     if (usesTls) {
       environment.put("WAYLINE_TLS", "true");
+    }
+    if (assumesProxy) {
+      environment.put("WAYLINE_ASSUME_PROXY", "true");
     }
     putPath(environment, "WAYLINE_BEARER_TOKEN_FILE", bearerTokenFile);
     putPath(environment, "WAYLINE_TLS_CA", trustedCertificates);

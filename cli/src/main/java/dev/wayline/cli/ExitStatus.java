@@ -49,6 +49,8 @@ final class ExitStatus {
         };
     errors.println("wayline: " + Output.escapeControls(exception.getMessage() + suffix));
     return switch (exception) {
+      case WaylineException failure when failure.isOutcomeUnknown() ->
+          fromCode(FailureCode.OUTCOME_UNKNOWN);
       case WaylineException failure -> fromCode(failure.getFailure().getCode());
       case IllegalArgumentException _ -> ExitCode.USAGE;
       case TimeoutException _ -> TIMED_OUT;

@@ -13,6 +13,7 @@ import dev.wayline.client.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Scanner;
 import java.util.stream.LongStream;
 
@@ -91,7 +92,7 @@ public final class PrimePipeline {
   private static Completion scanRange(ReceivedMessage task)
       throws IOException, InterruptedException {
     long rangeStart = Long.parseLong(task.getBody().toStringUtf8());
-    Totals totals = readCheckpoint(task);
+    Totals totals = parseTotals(task.getCheckpoint().getProgress());
     while (totals.numberCount() < RANGE_SIZE) {
       totals = totals.plus(findPrimes(rangeStart + totals.numberCount(), CHECKPOINT_INTERVAL));
       task.getCheckpoint().putState(StateSource.of(totals.toByteString())).getOrThrow();
@@ -101,13 +102,13 @@ public final class PrimePipeline {
 
   /** Adds one range to the report. These tasks share a key, so they run one at a time. */
   private static Completion aggregateRange(ReceivedMessage task) throws InterruptedException {
-    Totals report = readCheckpoint(task).plus(Totals.parseFrom(task.getBody()));
+    Totals report =
+        parseTotals(task.getCheckpoint().getState()).plus(Totals.parseFrom(task.getBody()));
     return new Completion().setState(StateSource.of(report.toByteString()));
   }
 
-  private static Totals readCheckpoint(ReceivedMessage task) throws InterruptedException {
-    return task.getCheckpoint()
-        .getState()
+  private static Totals parseTotals(Outcome<Optional<State>> checkpoint) {
+    return checkpoint
         .getOrThrow()
         .map(state -> Totals.parseFrom(state.getData()))
         .orElse(Totals.ZERO);

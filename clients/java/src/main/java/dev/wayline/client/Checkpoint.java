@@ -68,6 +68,29 @@ public final class Checkpoint {
         : outcome.map(Optional::of);
   }
 
+  /**
+   * Returns the state if this message wrote it, in any of its attempts. Resume from this: {@link
+   * #getState} also returns what the key's other tasks have written.
+   */
+  public Outcome<Optional<State>> getProgress() throws InterruptedException {
+    // Only this grant's token can have replaced the state that came with it.
+    long grantedVersion = grantedState == null ? 0 : grantedState.getVersion();
+    return getState()
+        .map(state -> state.filter(value -> hasProgress() || value.getVersion() != grantedVersion));
+  }
+
+  /** Like {@link #downloadState}, for the state that an earlier attempt of this message wrote. */
+  public Outcome<Optional<State>> downloadProgress(Path file)
+      throws IOException, InterruptedException {
+    return hasProgress()
+        ? downloadState(file).map(Optional::of)
+        : new Outcome.Applied<>(Optional.empty());
+  }
+
+  private boolean hasProgress() {
+    return grantedState != null && grantedState.getIsProgress();
+  }
+
   /** Like {@link WaylineClient#downloadState}, for this key. */
   public Outcome<State> downloadState(Path file) throws IOException, InterruptedException {
     return detectLoss(client.downloadState(key, file, renewer.awaitResumption()));

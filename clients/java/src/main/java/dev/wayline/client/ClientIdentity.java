@@ -21,8 +21,8 @@ abstract class ClientIdentity extends SslContext {
   static void loadIdentity(SslContextBuilder tls, Path certificateFile, Path keyFile)
       throws IOException {
     try {
-      X509Certificate[] chain = toX509Certificates(certificateFile.toFile());
-      PrivateKey key = toPrivateKey(keyFile.toFile(), /* keyPassword= */ null);
+      X509Certificate[] chain = toX509Certificates(CredentialFiles.readPem(certificateFile));
+      PrivateKey key = toPrivateKey(CredentialFiles.readPem(keyFile), /* keyPassword= */ null);
       if (!isKeyPair(chain[0].getPublicKey(), key)) {
         throw new IOException(keyFile + " is not the key of " + certificateFile);
       }

@@ -13,7 +13,6 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +47,7 @@ public final class ClientOptions {
   final BootClock clock;
   final @Nullable BiFunction<String, EventLoop, ManagedChannel> channelFactory;
   final boolean connectsToAllEndpoints;
+  final boolean assumesProxy;
 
   private ClientOptions(Builder builder) {
     endpoints = builder.endpoints;
@@ -62,6 +62,7 @@ public final class ClientOptions {
     clock = builder.clock;
     channelFactory = builder.channelFactory;
     connectsToAllEndpoints = builder.connectsToAllEndpoints;
+    assumesProxy = builder.assumesProxy;
   }
 
   /** Starts from comma-separated {@code host:port} endpoints. */
@@ -118,6 +119,7 @@ public final class ClientOptions {
     private AttemptObserver observer = new AttemptObserver() {};
     private BootClock clock = BootClock.SYSTEM;
     private boolean connectsToAllEndpoints;
+    private boolean assumesProxy;
 
     private Builder(List<String> endpoints) {
       if (endpoints.isEmpty()) {
@@ -146,9 +148,15 @@ public final class ClientOptions {
       return this;
     }
 
+    /** Reports outcomes as through a proxy, for one that repeats requests but is undetectable. */
+    public Builder assumeProxy() {
+      assumesProxy = true;
+      return this;
+    }
+
     /** Sets the bearer token. A byte order mark and surrounding whitespace are ignored. */
     public Builder setBearerToken(String token) {
-      String parsed = parseBearerToken(token);
+      String parsed = parseBearerToken(token, "bearer token");
       bearerToken = () -> parsed;
       return this;
     }
@@ -158,16 +166,16 @@ public final class ClientOptions {
       bearerToken =
           new ReloadingValue<>(
               List.of(file),
-              () -> parseBearerToken(Files.readString(file)),
+              () -> parseBearerToken(CredentialFiles.readText(file), "the bearer token in " + file),
               Builder::logReloadFailure);
       return this;
     }
 
-    private static String parseBearerToken(String token) {
+    private static String parseBearerToken(String token, String name) {
       String stripped = token.replace("\uFEFF", "").strip();
       if (!stripped.matches("\\p{Graph}+")) {
         throw new IllegalArgumentException(
-            "bearer token must be non-empty printable ASCII without spaces");
+            name + " must be non-empty printable ASCII without spaces");
       }
       return stripped;
     }
@@ -257,7 +265,11 @@ public final class ClientOptions {
         throws IOException {
       SslContextBuilder tls = GrpcSslContexts.forClient();
       if (!trust.isEmpty()) {
-        tls.trustManager(trust.get(0).toFile());
+        try {
+          tls.trustManager(CredentialFiles.readPem(trust.get(0)));
+        } catch (IllegalArgumentException e) {
+          throw new IOException(trust.get(0) + " has no valid PEM certificate: " + e.getCause(), e);
+        }
       }
       if (!identity.isEmpty()) {
         ClientIdentity.loadIdentity(tls, identity.get(0), identity.get(1));

@@ -1,7 +1,5 @@
 package dev.wayline.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
@@ -16,9 +14,6 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CodingErrorAction;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +71,7 @@ public final class ReceivedMessage extends Grant {
 
   /**
    * Returns the state of a task's key. A write through it is an intermediate checkpoint: it stays
-   * if the task fails, and the next attempt starts from it.
+   * if the task fails, and the next attempt resumes from {@link Checkpoint#getProgress}.
    */
   public Checkpoint getCheckpoint() {
     if (!isTask()) {
@@ -202,18 +197,8 @@ public final class ReceivedMessage extends Grant {
                 .setQueue(queue)
                 .addReceipts(delivery.getReceipt())
                 .setDelayMs(Durations.toDelayMillis("delay", delay))
-                .setError(truncateError(error))
+                .setError(ErrorText.truncateText(error, Limits.MAX_ERROR_BYTES))
                 .setRefundAttempt(refundsAttempt))
         .build();
-  }
-
-  /** The encoder stops at the last whole character that fits. */
-  private static String truncateError(String error) {
-    ByteBuffer buffer = ByteBuffer.allocate(Limits.MAX_ERROR_BYTES);
-    UTF_8
-        .newEncoder()
-        .onMalformedInput(CodingErrorAction.REPLACE)
-        .encode(CharBuffer.wrap(error), buffer, /* endOfInput= */ true);
-    return new String(buffer.array(), 0, buffer.position(), UTF_8);
   }
 }

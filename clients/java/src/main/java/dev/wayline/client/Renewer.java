@@ -146,6 +146,20 @@ final class Renewer {
     }
   }
 
+  /**
+   * Reports a loss to the holder. If the lease was held, returns a renewer that keeps it until the
+   * holder's work has ended.
+   */
+  synchronized @Nullable Renewer handOver() {
+    int ttlMillis = (int) NANOSECONDS.toMillis(3 * periodNanos);
+    Renewer successor =
+        peekRemainingTime().isPresent()
+            ? start(exchange, renewal, ttlMillis, validUntilNanos)
+            : null;
+    reportLoss();
+    return successor;
+  }
+
   private void confirmGrant() {
     synchronized (this) {
       renewAtNanos = validUntilNanos - 2 * periodNanos;

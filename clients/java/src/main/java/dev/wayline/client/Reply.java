@@ -1,14 +1,13 @@
 package dev.wayline.client;
 
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 
 /**
  * The final result of a call.
  *
- * @param response has the failure {@code OUTCOME_UNKNOWN} if any attempt may have been applied and
- *     no retry settled it; any other failure means that no attempt was applied
+ * @param response has a failure whose {@code outcome} is {@code unknown} if any attempt may have
+ *     been applied and no retry settled it; any other failure means that no attempt was applied
  * @param requestId the ID of every attempt that may have been applied; empty for a read, and for a
  *     call that was never sent
  * @param sentNanos {@link System#nanoTime} before the last attempt was sent
@@ -33,7 +32,7 @@ public record Reply(
     if (!response.hasFailure()) {
       return new Outcome.Applied<>(response);
     }
-    return response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN
+    return Responses.hasUnknownOutcome(response.getFailure())
         ? new Outcome.Unknown<>(response.getFailure(), requestId)
         : new Outcome.Refused<>(response.getFailure());
   }

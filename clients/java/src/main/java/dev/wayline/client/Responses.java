@@ -56,8 +56,12 @@ final class Responses {
           case "429" -> FailureCode.OVERLOADED;
           default -> FailureCode.OUTCOME_UNKNOWN;
         };
-    Failure answer = Failures.create(code, "a proxy answered with " + refusal.group());
-    return Response.newBuilder().setFailure(answer.toBuilder().setOutcome(UNKNOWN_OUTCOME)).build();
+    return createUnknownFailure(code, "a proxy answered with " + refusal.group());
+  }
+
+  static Response createUnknownFailure(FailureCode code, String message) {
+    Failure.Builder failure = Failures.create(code, message).toBuilder();
+    return Response.newBuilder().setFailure(failure.setOutcome(UNKNOWN_OUTCOME)).build();
   }
 
   static boolean hasUnknownOutcome(Failure failure) {
@@ -68,7 +72,8 @@ final class Responses {
   /** Returns whether a server may answer so when a proxy repeats a request that was applied. */
   static boolean mayHideAppliedCopy(Failure failure) {
     return Failures.isRetryable(failure.getCode())
-        || failure.getCode() == FailureCode.UNAUTHENTICATED;
+        || failure.getCode() == FailureCode.UNAUTHENTICATED
+        || failure.getCode() == FailureCode.PERMISSION_DENIED;
   }
 
   static String describeStatus(Status status) {

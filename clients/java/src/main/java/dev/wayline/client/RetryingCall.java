@@ -241,7 +241,8 @@ final class RetryingCall implements Call {
   void endAttempt(Response response, boolean isFailover) {
     // The failure of a cancelled transfer is local.
     boolean isProxied =
-        !Objects.requireNonNull(connection).isDirect && !(cancelled && transfer != null);
+        (dispatcher.options.assumesProxy || !Objects.requireNonNull(connection).isDirect)
+            && !(cancelled && transfer != null);
     connection = null;
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> observer.onReceived(ended, response));
@@ -405,14 +406,18 @@ final class RetryingCall implements Call {
     }
     Failure failure = response.getFailure();
     if (maybeApplied) {
+      // The code tells a worker or a wait that no repeat can succeed.
+      boolean keepsCode = failure.getCode() == FailureCode.PERMISSION_DENIED && !isResultLost;
       deliverReply(
-          Responses.createFailure(
-              FailureCode.OUTCOME_UNKNOWN,
+          Responses.createUnknownFailure(
+              keepsCode ? failure.getCode() : FailureCode.OUTCOME_UNKNOWN,
               "request_id \"%s\" may have been applied; no result after %d attempts: %s"
                   .formatted(requestId, attemptCount, failure.getMessage())));
     } else if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
       // A read has no effect that could be unknown.
       deliverReply(Responses.createFailure(FailureCode.UNAVAILABLE, failure.getMessage()));
+    } else if (Responses.hasUnknownOutcome(failure)) {
+      deliverReply(Responses.createFailure(failure.getCode(), failure.getMessage()));
     } else {
       deliverReply(response);
     }

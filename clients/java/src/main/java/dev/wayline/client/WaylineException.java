@@ -11,6 +11,11 @@ public final class WaylineException extends RuntimeException {
     this.failure = failure;
   }
 
+  /** Returns whether the call may have been applied, whatever the failure's code. */
+  public boolean isOutcomeUnknown() {
+    return Responses.hasUnknownOutcome(failure);
+  }
+
   public Failure getFailure() {
     return failure;
   }

@@ -275,6 +275,9 @@ public final class WorkQueue {
    */
   public Outcome<ListMessagesResponse> listMessages(
       MessageState state, int pageSize, String pageToken) throws InterruptedException {
+    if (pageSize < 1) {
+      throw new IllegalArgumentException("pageSize is " + pageSize + "; it must be positive");
+    }
     ListMessagesRequest.Builder request =
         ListMessagesRequest.newBuilder()
             .setQueue(name)

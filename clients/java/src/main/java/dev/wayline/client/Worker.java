@@ -5,8 +5,6 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -20,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +38,7 @@ public final class Worker implements AutoCloseable {
   private final long maxBackoffMillis;
   private final boolean allowsSuspension;
   private final @Nullable Duration taskTimeout;
+  private final Duration killDelay;
   private final FailureBackoff failureBackoff = new FailureBackoff();
   private final List<WorkerThread> threads;
   private final AtomicReference<@Nullable Throwable> fatalFailure = new AtomicReference<>();
@@ -53,6 +53,7 @@ public final class Worker implements AutoCloseable {
     maxBackoffMillis = builder.maxBackoffMillis;
     allowsSuspension = builder.allowsSuspension;
     taskTimeout = builder.taskTimeout;
+    killDelay = builder.killDelay;
     threads = IntStream.range(0, builder.concurrency).mapToObj(WorkerThread::new).toList();
   }
 
@@ -68,9 +69,9 @@ public final class Worker implements AutoCloseable {
 
   /**
    * Stops the worker, as a shutdown hook should. Handlers that finish within {@code gracePeriod}
-   * are completed. The others are interrupted, and their attempts are refunded once they return.
-   * This method waits up to 10 seconds more for both, and then refunds a completion that is still
-   * open.
+   * are completed. The others are interrupted, and their attempts are refunded once they and their
+   * subprocesses have ended. This method waits up to 10 seconds more for both, and then refunds a
+   * completion that is still open.
    */
   public void drain(Duration gracePeriod) {
     stop();
@@ -80,7 +81,7 @@ public final class Worker implements AutoCloseable {
       threads.forEach(WorkerThread::interruptHandler);
       joinThreads(REFUND_TIMEOUT);
       List<ReceivedMessage> uncompleted =
-          threads.stream().flatMap(thread -> thread.findHandledMessage().stream()).toList();
+          threads.stream().flatMap(thread -> Stream.ofNullable(thread.handledMessage)).toList();
       if (!uncompleted.isEmpty()) {
         // Only the first of a completion and a refund takes effect.
         uncompleted.forEach(ReceivedMessage::abandonGrant);
@@ -140,12 +141,13 @@ public final class Worker implements AutoCloseable {
     if (!allowsSuspension) {
       message.renewer.forbidSuspension();
     }
-    Completion completion =
-        new HandlerCall(handler, message)
-            .runHandler(
-                taskTimeout,
-                () -> LOGGER.log(Level.WARNING, describeAttempt(message) + " timed out"));
-    thread.setHandledMessage(message);
+    HandlerCall call = new HandlerCall(handler, message, killDelay);
+    thread.currentCall = call;
+    if (isGracePeriodOver) {
+      call.stopHandler();
+    }
+    Completion completion = call.runHandler(taskTimeout);
+    thread.handledMessage = message;
     message.renewer.awaitResumption();
     // The handler has ended the message itself, or may have returned early because of its loss,
     // which the servers learn of later.
@@ -162,11 +164,9 @@ public final class Worker implements AutoCloseable {
   private void failAttempt(ReceivedMessage message, Throwable failure) {
     LOGGER.log(Level.WARNING, describeAttempt(message) + " failed", failure);
     failureBackoff.recordFailure(message.getDelivery().getMessageId());
-    StringWriter stackTrace = new StringWriter();
-    failure.printStackTrace(new PrintWriter(stackTrace));
     try {
       // Safe after an unknown completion too: only the first of the two takes effect.
-      message.nack(computeBackoff(message.getDelivery().getAttempt()), stackTrace.toString());
+      message.nack(computeBackoff(message.getDelivery()), ErrorText.describeFailure(failure));
     } catch (InterruptedException e) {
       // A thread that the handler started has interrupted this one. Closing repeats the nack.
     }
@@ -179,8 +179,9 @@ public final class Worker implements AutoCloseable {
             delivery.getAttempt(), delivery.getMessageId(), delivery.getKey(), queue.getName());
   }
 
-  private Duration computeBackoff(int attempt) {
-    long millis = Math.min(initialBackoffMillis << Math.min(attempt - 1, 30), maxBackoffMillis);
+  private Duration computeBackoff(Delivery delivery) {
+    int failureCount = delivery.getAttempt() - 1 - delivery.getUncountedAttempts();
+    long millis = Math.min(initialBackoffMillis << Math.min(failureCount, 30), maxBackoffMillis);
     return Duration.ofMillis(ThreadLocalRandom.current().nextLong(millis / 2, millis + 1));
   }
 
@@ -191,11 +192,10 @@ public final class Worker implements AutoCloseable {
     private final Object pollLock = new Object();
     private boolean polling;
     private boolean hasLastAttemptFailed;
-    private volatile @Nullable ReceivedMessage currentMessage;
-    private final Object completionLock = new Object();
+    private volatile @Nullable HandlerCall currentCall;
 
     /** The message whose handler has returned, until its completion ends. */
-    private @Nullable ReceivedMessage handledMessage;
+    private volatile @Nullable ReceivedMessage handledMessage;
 
     WorkerThread(int index) {
       super("wayline-worker-" + index);
@@ -223,7 +223,6 @@ public final class Worker implements AutoCloseable {
     }
 
     private Optional<ReceivedMessage> processMessage(ReceivedMessage message) {
-      currentMessage = message;
       if (stopping) {
         refundAttempt(message);
         return Optional.empty();
@@ -246,7 +245,7 @@ public final class Worker implements AutoCloseable {
             message, e instanceof ExecutionException ? Objects.requireNonNull(e.getCause()) : e);
         hasLastAttemptFailed = true;
       } finally {
-        setHandledMessage(null);
+        handledMessage = null;
       }
       return Optional.empty();
     }
@@ -262,23 +261,9 @@ public final class Worker implements AutoCloseable {
 
     /** The completion of a handler that has returned goes on, and so do its renewals. */
     void interruptHandler() {
-      synchronized (completionLock) {
-        ReceivedMessage message = currentMessage;
-        if (message != null && handledMessage == null) {
-          message.renewer.reportLoss();
-        }
-      }
-    }
-
-    void setHandledMessage(@Nullable ReceivedMessage message) {
-      synchronized (completionLock) {
-        handledMessage = message;
-      }
-    }
-
-    Optional<ReceivedMessage> findHandledMessage() {
-      synchronized (completionLock) {
-        return Optional.ofNullable(handledMessage);
+      HandlerCall call = currentCall;
+      if (call != null) {
+        call.stopHandler();
       }
     }
 
@@ -340,6 +325,7 @@ public final class Worker implements AutoCloseable {
     private long maxBackoffMillis = 60_000;
     private boolean allowsSuspension;
     private @Nullable Duration taskTimeout;
+    private Duration killDelay = Duration.ofSeconds(30);
 
     private Builder(WorkQueue queue, Handler handler) {
       this.queue = queue;
@@ -363,7 +349,7 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Sets the delay after a failed attempt: {@code initial}, doubled for each attempt up to {@code
+     * Sets the delay after a failed attempt: {@code initial}, doubled for each failure up to {@code
      * max}, then reduced at random by up to half. Default: 1 second and 1 minute.
      */
     public Builder setBackoff(Duration initial, Duration max) {
@@ -382,14 +368,27 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Sets how long a handler may run, not counting suspensions. It is then interrupted, its lease
-     * is no longer renewed, and the attempt fails. Default: no limit.
+     * Sets how long a handler may run, not counting suspensions. It is then interrupted, and its
+     * subprocesses are killed. Once all have ended, the attempt fails. Default: no limit.
      */
     public Builder setTaskTimeout(Duration timeout) {
       if (Durations.toDelayMillis("task timeout", timeout) == 0) {
         throw new IllegalArgumentException("task timeout is 0 ms; it must be positive");
       }
       taskTimeout = timeout;
+      return this;
+    }
+
+    /**
+     * Sets how long a handler may go on after its task timeout or a drain has interrupted it. The
+     * JVM then halts with status 124, so that the task's key can be freed. {@code
+     * ChronoUnit.FOREVER.getDuration()} keeps the key instead. Default: 30 seconds.
+     */
+    public Builder setKillDelay(Duration delay) {
+      if (delay.isNegative() || delay.isZero()) {
+        throw new IllegalArgumentException("kill delay is " + delay + "; it must be positive");
+      }
+      killDelay = delay;
       return this;
     }
 

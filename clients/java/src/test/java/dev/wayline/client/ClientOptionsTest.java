@@ -8,6 +8,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 import io.grpc.TlsServerCredentials;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPairGenerator;
@@ -140,6 +141,26 @@ final class ClientOptionsTest extends ClientTestBase {
         .hasMessageContaining("ca.pem");
   }
 
+  @Test
+  void fileInAnotherEncodingIsNamed() throws Exception {
+    Path file = Files.writeString(directory.resolve("credential"), "text", StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> createOptions().setBearerTokenFile(file))
+        .hasMessageContaining("credential is not UTF-8");
+    assertThatThrownBy(() -> createOptions().setTrustedCertificates(file).build())
+        .hasMessageContaining("credential is not UTF-8");
+    assertThatThrownBy(() -> createOptions().setClientCertificate(file, file).build())
+        .hasMessageContaining("credential is not UTF-8");
+  }
+
+  @Test
+  void pageSizeOfZeroIsRefused() {
+    WorkQueue queue = createClient().getQueue("queue");
+
+    assertThatThrownBy(() -> queue.listMessages(MessageState.DEAD, 0, ""))
+        .hasMessage("pageSize is 0; it must be positive");
+  }
+
   private Outcome<Response> sendCall(ClientOptions.Builder options) throws InterruptedException {
     return createClient(options).call(createAcquireRequest(0));
   }
@@ -158,11 +179,11 @@ final class ClientOptionsTest extends ClientTestBase {
     writePem(key, "PRIVATE KEY", store.getKey("test", password).getEncoded());
   }
 
-  /** Writes a byte order mark and CRLF line ends, as a Windows editor does. */
+  /** Writes a byte order mark CRLF line ends and trailing spaces, as editors do. */
   private static void writePem(Path file, String type, byte[] der) throws IOException {
     Files.writeString(
         file,
-        "\uFEFF-----BEGIN %s-----\r\n%s\r\n-----END %s-----\r\n"
+        "\uFEFF-----BEGIN %s----- \r\n%s \r\n-----END %s-----\r\n"
             .formatted(type, Base64.getMimeEncoder().encodeToString(der), type));
   }
 }

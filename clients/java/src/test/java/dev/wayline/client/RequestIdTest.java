@@ -106,7 +106,7 @@ final class RequestIdTest extends ClientTestBase {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UNAVAILABLE", "OVERLOADED", "UNAUTHENTICATED"})
+  @EnumSource(names = {"UNAVAILABLE", "OVERLOADED", "UNAUTHENTICATED", "PERMISSION_DENIED"})
   void enqueueIsUnknownIfOnlyTheRetriesOfAProxyAreRefused(FailureCode code) throws Exception {
     server.isBehindProxy = true;
     Response.Builder refusal = createFailure(code);
@@ -116,6 +116,14 @@ final class RequestIdTest extends ClientTestBase {
     Outcome<?> outcome = queue.enqueue(List.of());
 
     assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void refusalIsUnknownIfAProxyIsAssumed() throws Exception {
+    failures.add(createFailure(FailureCode.PERMISSION_DENIED));
+    WorkQueue proxiedQueue = createClient(createOptions().assumeProxy()).getQueue("queue");
+
+    assertThat(proxiedQueue.enqueue(List.of())).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test

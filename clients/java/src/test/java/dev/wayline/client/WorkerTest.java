@@ -22,15 +22,25 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WorkerTest extends ClientTestBase {
   private Worker worker;
@@ -241,22 +251,175 @@ final class WorkerTest extends ClientTestBase {
     assertThat(nack.getRefundAttempt()).isFalse();
   }
 
-  @Test
-  void taskTimeoutFailsAttemptOfUninterruptibleHandler() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uninterruptibleHandlerKeepsItsKeyUntilItReturns(boolean drains) throws Exception {
     CompletableFuture<Completion> result = new CompletableFuture<>();
     server.setHandler(
         EXTEND, request -> Response.newBuilder().setExtend(createReceiptsResponse(2_000)));
-    startWorkerWithTaskTimeout(message -> result.join(), Duration.ofSeconds(2));
+    CountDownLatch started = new CountDownLatch(1);
+    Handler handler =
+        message -> {
+          started.countDown();
+          return result.join();
+        };
+    worker =
+        Worker.newBuilder(createClient().getQueue("queue"), handler)
+            .setVisibility(Duration.ofSeconds(2))
+            .setTaskTimeout(drains ? MINUTE : Duration.ofMillis(100))
+            .setKillDelay(ChronoUnit.FOREVER.getDuration())
+            .start();
 
     server.takeCall().sendResponse(createDelivery("key", 1, 2_000));
+    started.await();
+    if (drains) {
+      new Thread(() -> worker.drain(Duration.ZERO)).start();
+    }
     try {
-      waitUntil(() -> !server.getRequests(NACK).isEmpty());
+      waitUntil(() -> server.getRequests(EXTEND).size() > 4);
+      assertThat(server.getRequests(NACK)).isEmpty();
     } finally {
       result.complete(new Completion());
     }
 
-    assertThat(server.takeCall().request().hasDequeue()).isTrue();
+    waitUntil(() -> !server.getRequests(NACK).isEmpty());
+    assertThat(server.getRequests(NACK).get(0).getNack().getRefundAttempt()).isEqualTo(drains);
     assertThat(server.getRequests(COMPLETE)).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void subprocessesEndBeforeTheNack() throws Exception {
+    CompletableFuture<String> grandchildId = new CompletableFuture<>();
+    CompletableFuture<String> commandAtNack = new CompletableFuture<>();
+    server.setHandler(
+        NACK,
+        request -> {
+          commandAtNack.complete(
+              ProcessHandle.of(Long.parseLong(grandchildId.join()))
+                  .flatMap(process -> process.info().command())
+                  .orElse(""));
+          return Response.newBuilder().setNack(createReceiptsResponse(0));
+        });
+    Handler handler =
+        message -> {
+          String script = "trap '' TERM; sleep 60 & echo $!; wait";
+          Process process = new ProcessBuilder("sh", "-c", script).start();
+          grandchildId.complete(process.inputReader().readLine());
+          process.waitFor();
+          return new Completion();
+        };
+    Process unrelated = new ProcessBuilder("sleep", "60").start();
+    try {
+      worker =
+          Worker.newBuilder(createClient().getQueue("queue"), handler)
+              .setKillDelay(Duration.ofSeconds(4))
+              .start();
+      server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+      grandchildId.get();
+      worker.drain(Duration.ZERO);
+
+      assertThat(commandAtNack.get()).isEmpty();
+      assertThat(unrelated.isAlive()).isTrue();
+    } finally {
+      unrelated.destroyForcibly();
+    }
+  }
+
+  @Test
+  void processHaltsIfItsHandlerIgnoresTheInterrupt() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                HangingWorker.class.getName(),
+                server.getEndpoint())
+            .start();
+    try {
+      server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+
+      assertThat(process.waitFor()).isEqualTo(124);
+      assertThat(server.getRequests(NACK)).isEmpty();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  static final class HangingWorker {
+    private HangingWorker() {}
+
+    public static void main(String[] arguments) {
+      WorkQueue queue = new WaylineClient(arguments[0]).getQueue("queue");
+      Worker.newBuilder(queue, message -> new CompletableFuture<Completion>().join())
+          .setTaskTimeout(Duration.ofMillis(100))
+          .setKillDelay(Duration.ofMillis(100))
+          .start();
+    }
+  }
+
+  @Test
+  void storedErrorHasTheRootCauseAndBackoffOmitsUncountedAttempts() throws Exception {
+    Exception failure = new IOException("root cause");
+    for (int index = 0; index < 30; index++) {
+      failure = new IllegalStateException("long text ".repeat(1_000), failure);
+    }
+    Exception outermost = failure;
+    startWorker(
+        message -> {
+          throw outermost;
+        });
+
+    Response.Builder delivery = createDelivery("key", 12, 60_000);
+    delivery.getDequeueBuilder().getMessagesBuilder(0).setUncountedAttempts(10);
+    server.takeCall().sendResponse(delivery);
+    server.takeCall();
+
+    NackRequest nack = server.getRequests(NACK).get(0).getNack();
+    assertThat(nack.getError()).contains("Caused by: java.io.IOException: root cause");
+    assertThat(nack.getDelayMs()).isBetween(1_000, 2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void progressIsOnlyTheStateThatTheMessageWrote(boolean isProgress) throws Exception {
+    // The handle then reads the state that came with the task.
+    Metadata trailers = new Metadata();
+    trailers.put(Failures.TRAILER, Failures.create(FailureCode.PERMISSION_DENIED, "denied"));
+    server.getHandler = stream -> stream.onError(Status.PERMISSION_DENIED.asException(trailers));
+    CompletableFuture<Optional<State>> progress = new CompletableFuture<>();
+    startWorker(
+        message -> {
+          progress.complete(message.getCheckpoint().getProgress().getOrThrow());
+          return new Completion();
+        });
+
+    ByteString data = ByteString.copyFromUtf8("2");
+    Response.Builder delivery = createDelivery("key", 2, 60_000);
+    delivery
+        .getDequeueBuilder()
+        .getMessagesBuilder(0)
+        .getStateBuilder()
+        .setVersion(5)
+        .setData(data)
+        .setSha256(StateTransfers.computeSha256(data))
+        .setIsProgress(isProgress);
+    server.takeCall().sendResponse(delivery);
+
+    assertThat(progress.get().isPresent()).isEqualTo(isProgress);
+  }
+
+  @Test
+  void denialThroughAProxyIsUnknownButStopsTheWorker() {
+    server.isBehindProxy = true;
+    server.setHandler(DEQUEUE, request -> createFailure(FailureCode.PERMISSION_DENIED));
+    startWorker(message -> new Completion());
+
+    assertThatThrownBy(worker::awaitTermination)
+        .isInstanceOfSatisfying(
+            WaylineException.class, failure -> assertThat(failure.isOutcomeUnknown()).isTrue())
+        .hasMessageStartingWith("PERMISSION_DENIED");
   }
 
   @Test
