@@ -1,7 +1,10 @@
 package dev.wayline.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.wayline.server.security.SecurityConfig;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PeerFrameIntegrityTest {
   private static final ByteString PAYLOAD = TestServer.createRandomBytes(1000);
   private static final int CALLER_NONCE_OFFSET = 20;
+  private static final int NONCE_BYTES = 16;
   private static final int CALLER_HANDSHAKE_BYTES = 68;
   private static final int CALLEE_HANDSHAKE_BYTES = 48;
   private static final int UNCHANGED = -1;
@@ -45,6 +49,32 @@ class PeerFrameIntegrityTest {
     try (TestServer server = new TestServer()) {
       assertThat(callThroughRelay(server, CALLER_NONCE_OFFSET, 0))
           .isEqualTo(TestPeer.Failed.NOT_SENT);
+    }
+  }
+
+  /** The peer has the key, and proves it. */
+  @Test
+  void peerThatOffersNoTagsGetsNoFrame() throws Exception {
+    try (TestPeer peer = new TestPeer(SecurityConfig.DISABLED);
+        ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      TestPeer.PeerCall call = peer.startCall("127.0.0.1:" + listener.getLocalPort(), PAYLOAD);
+      try (Socket caller = listener.accept()) {
+        byte[] hello = caller.getInputStream().readNBytes(CALLER_NONCE_OFFSET + NONCE_BYTES);
+        byte[] nonce = new byte[NONCE_BYTES];
+        byte[] proof =
+            Hashing.hmacSha256(SecurityConfig.DISABLED.peerKey())
+                .newHasher()
+                .putString("CALLEE", UTF_8)
+                .putBytes(hello, CALLER_NONCE_OFFSET, NONCE_BYTES)
+                .putBytes(nonce)
+                .hash()
+                .asBytes();
+        caller.getOutputStream().write(Bytes.concat(nonce, proof));
+
+        // Only the caller's proof, which shows that it has accepted this one.
+        assertThat(caller.getInputStream().readNBytes(proof.length + 1)).hasSize(proof.length);
+      }
+      assertThat(call.awaitResult()).isEqualTo(TestPeer.Failed.NOT_SENT);
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * so no part of a frame can be repeated, omitted or reordered.
  */
 final class FrameAuthenticator {
-  /** Has empty tags, for TLS and for peers of release 0.3.0. */
+  /** Has empty tags, for TLS. */
   static final FrameAuthenticator NONE = new FrameAuthenticator(null);
 
   private static final String ALGORITHM = "HmacSHA256";

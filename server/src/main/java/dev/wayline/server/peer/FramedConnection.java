@@ -59,7 +59,8 @@ abstract class FramedConnection extends ByteToMessageDecoder {
   /** Handles one frame, and ignores one of an unknown type. */
   abstract void onFrame(byte type, long callId, CodedInputStream payload) throws IOException;
 
-  final void finishHandshake(SecretKey key, Role ownRole, byte[] callerNonce, byte[] calleeNonce) {
+  final void finishHandshake(SecretKey key, Role ownRole, byte[] callerNonce, byte[] calleeNonce)
+      throws IOException {
     Role peerRole = ownRole == Role.CALLER ? Role.CALLEE : Role.CALLER;
     outputAuthenticator = Handshake.createAuthenticator(key, ownRole, callerNonce, calleeNonce);
     inputAuthenticator = Handshake.createAuthenticator(key, peerRole, callerNonce, calleeNonce);

@@ -21,8 +21,8 @@ import javax.crypto.SecretKey;
  * caller: proof
  * </pre>
  *
- * <p>Frames have authentication tags if both nonces offer them. The proofs of release 0.3.0 cover
- * only the nonces, so an offer anywhere else could be removed in transit.
+ * <p>Without TLS, frames have authentication tags, and both nonces must offer them. The proofs
+ * cover the nonces, so an offer cannot be removed in transit.
  */
 final class Handshake {
   static final String PREFACE = "\0WAYLINE-PEER/1\n";
@@ -58,9 +58,13 @@ final class Handshake {
 
   /** Returns the authenticator of the frames that {@code sender} sends. */
   static FrameAuthenticator createAuthenticator(
-      SecretKey key, Role sender, byte[] callerNonce, byte[] calleeNonce) {
-    return Ints.fromByteArray(callerNonce) == TAG_OFFER
-            && Ints.fromByteArray(calleeNonce) == TAG_OFFER
+      SecretKey key, Role sender, byte[] callerNonce, byte[] calleeNonce) throws IOException {
+    boolean hasTags = Ints.fromByteArray(callerNonce) == TAG_OFFER;
+    if (hasTags != (Ints.fromByteArray(calleeNonce) == TAG_OFFER)) {
+      throw new IOException(
+          "the peer uses neither TLS nor authentication tags; it runs a release before 0.4.0");
+    }
+    return hasTags
         ? FrameAuthenticator.createForKey(
             computeHmac(key, "FRAMES OF " + sender.name(), callerNonce, calleeNonce))
         : FrameAuthenticator.NONE;
