@@ -98,7 +98,8 @@ public final class KeyLanes {
     if (normal == null) {
       return MessagePriority.LOW;
     }
-    // In an ordered queue, and below feature level 3, this lane has the tasks of all priorities.
+    // In an ordered queue, and in one of an earlier release, this lane has the tasks of all
+    // priorities.
     List<Entry> head = normal.lane.listHead();
     return head.isEmpty()
         ? MessagePriority.NORMAL

@@ -9,7 +9,7 @@ public enum LaneKind {
   FRESH(1),
   /**
    * A counter, so that a message that fails again goes to the back. A row that is inserted before a
-   * corrupted run first has that run's number minus 1, which needs feature level 3.
+   * corrupted run first has that run's number minus 1.
    */
   RETRIED(2),
   /** The due time, and the last sequence number. */

@@ -41,9 +41,6 @@ final class LaneSet {
   private LaneCursor redriven;
   private Lane dead;
 
-  /** Below feature level 3, it is only in memory. */
-  private long lastBackdatedSequence;
-
   LaneSet(
       LaneContext partition,
       Lane.Listener listener,
@@ -101,8 +98,8 @@ final class LaneSet {
     if (kind == LaneKind.FRESH
         && MessageRules.getReadyWallMillis(entry)
             < partition.getWallMillis() - MAX_NEW_RUN_AGE_MILLIS) {
-      lastBackdatedSequence = Math.max(sequence, getLastBackdatedSequence());
-      partition.state.setLastBackdatedSequence(lastBackdatedSequence);
+      partition.state.setLastBackdatedSequence(
+          Math.max(sequence, partition.state.getLastBackdatedSequence()));
     }
     if (kind == LaneKind.DELAYED) {
       dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
@@ -202,10 +199,6 @@ final class LaneSet {
         .reduce(firstRowMillis, Math::min);
   }
 
-  private long getLastBackdatedSequence() {
-    return Math.max(lastBackdatedSequence, partition.state.getLastBackdatedSequence());
-  }
-
   /** Returns the ready rows of {@code kind} that can be older than their lane's first row. */
   private RowRange getUnsortedRange(LaneKind kind) {
     return switch (kind) {
@@ -213,7 +206,7 @@ final class LaneSet {
           fresh
               .lane
               .getRange()
-              .withMaxEnd(getPrefix(kind).withLong(getLastBackdatedSequence() + 1));
+              .withMaxEnd(getPrefix(kind).withLong(partition.state.getLastBackdatedSequence() + 1));
       case DELAYED ->
           delayed
               .lane

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * Evens out the loops' measured loads by swapping slots between them. A swap changes no count of
- * slots, so {@link SlotBalancer} keeps the result, also in release 0.2.0. See journal/placement.md.
+ * slots, so {@link SlotBalancer} keeps the result. See journal/placement.md.
  */
 final class LoadBalancer {
   /** A loop with less than this multiple of the mean load keeps its slots. */

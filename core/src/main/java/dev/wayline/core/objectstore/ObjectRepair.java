@@ -36,7 +36,7 @@ public final class ObjectRepair {
     return entry.getRun().getRemainingCount() > 1;
   }
 
-  /** Lets readers correct {@code data}, which is at {@code location}. Needs feature level 3. */
+  /** Lets readers correct {@code data}, which is at {@code location}. */
   public static Payload addFingerprint(Payload location, ByteString data) {
     return location.hasObject()
         ? location.toBuilder().setFingerprint(computeFingerprint(data)).build()

@@ -231,20 +231,9 @@ final class LayoutConversion {
               if (value != null) {
                 entry = entry.toBuilder().setPayload(Payloads.createInline(value)).build();
               }
-              return new Row(row.getKey(), trimRun(entry));
+              return new Row(row.getKey(), entry);
             })
         .toList();
-  }
-
-  /** Servers up to release 0.3.0 misread a small inline run whose {@code offset} is not 0. */
-  private static Entry trimRun(Entry entry) {
-    int offset = entry.getRun().getOffset();
-    return offset == 0 || entry.getPayload().hasObject()
-        ? entry
-        : entry.toBuilder()
-            .setPayload(Payloads.createInline(entry.getPayload().getData().substring(offset)))
-            .setRun(entry.getRun().toBuilder().clearOffset())
-            .build();
   }
 
   /** {@code rows} are the key's own, and then those of its earlier versions. */

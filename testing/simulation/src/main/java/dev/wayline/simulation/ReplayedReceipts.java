@@ -8,10 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Verifies that all attempts of one request return the same receipt for a delivery. The history
- * checker does not, because it also runs across the upgrade from 0.2.0, whose receipts differ.
- */
+/** Verifies that all attempts of one request return the same receipt for a delivery. */
 final class ReplayedReceipts {
   private final Map<DeliveryId, String> receipts = new HashMap<>();
 
