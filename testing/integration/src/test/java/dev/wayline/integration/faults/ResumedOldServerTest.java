@@ -12,13 +12,16 @@ import static dev.wayline.integration.support.Requests.createRelease;
 import static dev.wayline.integration.support.Requests.setRequestIdIfAbsent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.State;
 import dev.wayline.cluster.ServerDistribution;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -33,17 +36,24 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A real server of an earlier release is paused during the upgrade, and then serves and sweeps
- * beside a new one. {@code testing/check-upgrade} builds the release and runs this.
+ * beside a new one. {@code testing/check-upgrade} builds the releases and runs this.
  */
 @EnabledIfSystemProperty(named = ResumedOldServerTest.RELEASE_PROPERTY, matches = ".+")
 class ResumedOldServerTest extends ClusterFixture {
-  static final String RELEASE_PROPERTY = "wayline.oldRelease";
+  /** Comma-separated directories of built releases before 0.4.0. */
+  static final String RELEASE_PROPERTY = "wayline.oldReleases";
+
+  /** That of the release from which the upgrade rolls. */
+  private static final String PREVIOUS_RELEASE_PROPERTY = "wayline.previousRelease";
 
   private static final int OLD_INDEX = 0;
   private static final int NEW_INDEX = 1;
@@ -52,22 +62,69 @@ class ResumedOldServerTest extends ClusterFixture {
   /** Inline in a root, in a segment, and in chunks. */
   private static final int[] VALUE_SIZES = {1_000, 60_000, 200_000};
 
+  /** Two waits of the migration for the member list to stay unchanged. */
+  private static final Duration REFUSAL_DURATION = Duration.ofSeconds(50);
+
   /** After this time, the peers of a silent server remove it from the member list. */
   private static final Duration PAUSE_DURATION = Duration.ofMinutes(2);
 
   /** Three refreshes of the member list, and dozens of sweeps. */
   private static final Duration RESUMED_DURATION = Duration.ofSeconds(50);
 
-  /** Each cycle raises its key's token and version by 1. */
   private final int[] cycleCounts = new int[KEY_COUNT];
+  private final long[] tokens = new long[KEY_COUNT];
+  private final long[] versions = new long[KEY_COUNT];
 
   private final List<String> bodies = new ArrayList<>();
   private boolean isOldServerPaused;
 
+  static Stream<Arguments> listOldReleases() {
+    return Splitter.on(',')
+        .splitToStream(System.getProperty(RELEASE_PROPERTY))
+        .flatMap(ResumedOldServerTest::addLayouts);
+  }
+
+  static Stream<Arguments> listAllReleases() {
+    return Stream.concat(
+        listOldReleases(),
+        Stream.ofNullable(System.getProperty(PREVIOUS_RELEASE_PROPERTY))
+            .flatMap(ResumedOldServerTest::addLayouts));
+  }
+
+  private static Stream<Arguments> addLayouts(String directory) {
+    Path release = Path.of(directory);
+    return Stream.of(Layout.values())
+        .map(layout -> Arguments.of(Named.of(release.getFileName().toString(), release), layout));
+  }
+
+  /** The old server first keeps running, and later resumes as soon as the new one is ready. */
   @ParameterizedTest
-  @EnumSource
-  void resumedServerLosesAndRepeatsNothing(Layout layout) throws Exception {
-    Path release = Path.of(System.getProperty(RELEASE_PROPERTY));
+  @MethodSource("listOldReleases")
+  void newServerWaitsForARunningServerAndFencesAPausedOne(Path release, Layout layout)
+      throws Exception {
+    startOldCluster(release, layout);
+    cluster.stopServer(NEW_INDEX);
+    cluster.enableUpgrade();
+    cluster.spawnServer(NEW_INDEX);
+    for (Stopwatch watch = Stopwatch.createStarted();
+        watch.elapsed().compareTo(REFUSAL_DURATION) < 0; ) {
+      runCycles(0, 2 * KEY_COUNT / 3);
+      assertThat(cluster.isServerReady(NEW_INDEX)).isFalse();
+    }
+
+    assertResumedServerDoesNoHarm(() -> cluster.waitUntilReady(NEW_INDEX));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAllReleases")
+  void serverThatResumesAtTheLatestLevelLosesAndRepeatsNothing(Path release, Layout layout)
+      throws Exception {
+    startOldCluster(release, layout);
+
+    assertResumedServerDoesNoHarm(this::upgradeToLatestLevel);
+  }
+
+  private void startOldCluster(Path release, Layout layout) {
     startCluster(
         createOptions(layout)
             .setServerCount(2)
@@ -75,11 +132,17 @@ class ResumedOldServerTest extends ClusterFixture {
             .setFaults(Faults.NONE.withStaleReads(0.3, 5_000))
             .addServerFlags("--cleanup-interval-ms=1000"));
     runCycles(0, 2 * KEY_COUNT / 3);
+  }
+
+  /** Pauses the old server during {@code upgrade}. */
+  private void assertResumedServerDoesNoHarm(Runnable upgrade) throws Exception {
     client.runRequest(createEnqueue("tasks", NewMessage.newBuilder().setKey("task")));
     Delivery task = client.receiveMessage("tasks", LONG_TTL_MILLIS);
     client.acquireToken("held");
 
-    upgradeWhilePaused();
+    cluster.pauseServer(OLD_INDEX);
+    isOldServerPaused = true;
+    upgrade.run();
     // A third of the keys is converted, a third is as the old release left it, and a third is new.
     runCycles(0, KEY_COUNT / 3);
     cluster.resumeServer(OLD_INDEX);
@@ -110,12 +173,10 @@ class ResumedOldServerTest extends ClusterFixture {
     assertThat(listsWithoutNewServer).hasSizeLessThanOrEqualTo(1);
   }
 
-  private void upgradeWhilePaused() throws InterruptedException {
-    cluster.pauseServer(OLD_INDEX);
-    isOldServerPaused = true;
+  private void upgradeToLatestLevel() {
     cluster.enableUpgrade();
     cluster.restartServer(NEW_INDEX);
-    Thread.sleep(PAUSE_DURATION);
+    Uninterruptibles.sleepUninterruptibly(PAUSE_DURATION);
     Waits.pollUntil(
         () -> client.selectServer(NEW_INDEX).runRequest(createGetClusterStatus()),
         status ->
@@ -127,13 +188,18 @@ class ResumedOldServerTest extends ClusterFixture {
     for (int index = startIndex; index < endIndex; index++) {
       String key = "key" + index;
       if (cycleCounts[index] > 0) {
-        ByteString stored = runWithFailover(createGetState(key)).getGetState().getData();
+        State state = runWithFailover(createGetState(key)).getGetState();
+        assertThat(state.getVersion()).isEqualTo(versions[index]);
+        ByteString stored = state.getData();
         assertThat(stored.equals(createValue(index))).as("the value of %s", key).isTrue();
       }
       long token = runWithFailover(createAcquire(key)).getAcquire().getToken();
-      assertThat(token).isEqualTo(++cycleCounts[index]);
+      assertThat(token).isGreaterThan(tokens[index]);
+      tokens[index] = token;
+      cycleCounts[index]++;
       Response written = runWithFailover(createPutState(key, token, createValue(index)));
-      assertThat(written.getPutState().getVersion()).isEqualTo(token);
+      assertThat(written.getPutState().getVersion()).isGreaterThan(versions[index]);
+      versions[index] = written.getPutState().getVersion();
       runWithFailover(createRelease(key, token));
       bodies.add(key + "/" + token);
       runWithFailover(createEnqueue("messages", bodies.getLast()));
