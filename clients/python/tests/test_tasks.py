@@ -106,14 +106,6 @@ def test_small_checkpoint_that_fails_its_checksum_completes_nothing(fake, queue)
     assert fake.get_values("complete", "sha256") == [hashlib.sha256(b"abc").hexdigest()]
 
 
-def test_completion_is_retried_without_its_checksum_on_a_server_of_0_3_0(fake, queue):
-    refusal = create_failure("INVALID_ARGUMENT", message="CompleteRequest has no field 'sha256'")
-    fake.set_replies("complete", DISCONNECT, refusal, {"version": "1"})
-    assert queue.receive_task().complete(b"abc") == 1
-    assert [bool(value) for value in fake.get_values("complete", "sha256")] == [True, True, False]
-    assert len(set(fake.get_values("complete", "request_id"))) == 1
-
-
 def test_denied_read_after_a_write_does_not_return_the_inline_state(fake, queue):
     fake.set_replies("state", {"version": "1"}, create_failure("PERMISSION_DENIED"))
     with queue.receive_task() as task:

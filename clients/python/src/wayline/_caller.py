@@ -57,8 +57,6 @@ _SETTLING_CODES = {
     "REQUEST_ID_CONFLICT",
 }
 
-_UNKNOWN_DIGEST_MESSAGE = "CompleteRequest has no field 'sha256'"
-
 _T = TypeVar("_T")
 
 
@@ -324,8 +322,6 @@ class Caller:
             deadline, settle_by = self._compute_deadlines(
                 request, timeout_at, unknown_since, is_result_lost
             )
-            if _UNKNOWN_DIGEST_MESSAGE in error.message and fields.pop("sha256", None):
-                continue  # The server runs 0.3.0. A request's fingerprint omits this field.
             # A load balancer may have one misconfigured server. A new client gives up early,
             # because its own TLS settings are the likelier cause.
             is_certificate_retryable = (

@@ -57,12 +57,7 @@ final class StateTransfers {
       throws IOException, InterruptedException, StatusException, TimeoutException {
     BlockingClientCall<?, State> call = WaylineGrpc.newBlockingV2Stub(channel).getState(request);
     State header = readFirstMessage(call);
-    if (!isRequestedVersion(request, header.getVersion())) {
-      call.cancel("the server sent another version", null);
-      return Responses.createFailure(
-          FailureCode.UNAVAILABLE,
-          "the server ignored version or after_version; retry once all servers are upgraded");
-    }
+
     MessageDigest digest = createDigest();
     try (OutputStream output = new DigestOutputStream(sink.openStream(), digest)) {
       for (State message = header;
@@ -93,14 +88,6 @@ final class StateTransfers {
     MessageDigest digest = createDigest();
     data.asReadOnlyByteBufferList().forEach(digest::update);
     return HexFormat.of().formatHex(digest.digest());
-  }
-
-  /** A server of 0.2.0 discards both fields as unknown, and sends the newest state. */
-  private static boolean isRequestedVersion(GetStateRequest request, long version) {
-    return request.hasVersion()
-        ? version == request.getVersion()
-        : !request.hasAfterVersion()
-            || Long.compareUnsigned(version, request.getAfterVersion()) > 0;
   }
 
   private static <T> T readFirstMessage(BlockingClientCall<?, T> call)

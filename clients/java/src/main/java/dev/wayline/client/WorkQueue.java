@@ -2,7 +2,6 @@ package dev.wayline.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.ConfigureQueueRequest;
@@ -12,8 +11,6 @@ import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
-import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
@@ -301,11 +298,7 @@ public final class WorkQueue {
     if (messageIds.isEmpty()) {
       return new Outcome.Applied<>(List.of());
     }
-    // Release 0.2.0 would ignore the IDs and redrive all. A listing succeeds only once none runs.
-    Outcome<ListMessagesResponse> listing = listMessages(MessageState.DEAD, 1, "");
-    if (!(listing instanceof Outcome.Applied)) {
-      return toMutationFailure(listing, requestId);
-    }
+
     RedriveQueueRequest.Builder request =
         RedriveQueueRequest.newBuilder()
             .setQueue(name)
@@ -367,13 +360,6 @@ public final class WorkQueue {
       throw new IllegalArgumentException("key is empty; a task needs a key");
     }
     return key;
-  }
-
-  private static <T> Outcome<T> toMutationFailure(Outcome<?> read, String requestId) {
-    Failure failure = Failures.toMutationFailure(((Outcome.Refused<?>) read).failure(), requestId);
-    return failure.getCode() == FailureCode.OUTCOME_UNKNOWN
-        ? new Outcome.Unknown<>(failure, requestId)
-        : new Outcome.Refused<>(failure);
   }
 
   private static QueueSettingsUpdate selectChanges(QueueSettings settings) {

@@ -215,26 +215,6 @@ final class StateTransferTest extends ClientTestBase {
   }
 
   @Test
-  void readIsRetriedIfAnOldServerIgnoresItsVersion() throws Exception {
-    AtomicInteger attemptCount = new AtomicInteger();
-    server.getHandler =
-        stream -> {
-          ByteString data = VALUE.substring(0, 100);
-          stream.onNext(
-              State.newBuilder()
-                  .setVersion(attemptCount.incrementAndGet())
-                  .setData(data)
-                  .setSha256(StateTransfers.computeSha256(data))
-                  .build());
-          stream.onCompleted();
-        };
-    WaylineClient client = createClient();
-
-    assertThat(client.getStateVersion("key", 2).getOrThrow().getVersion()).isEqualTo(2);
-    assertThat(client.awaitState("key", 3, MINUTE).getOrThrow().getVersion()).isEqualTo(4);
-  }
-
-  @Test
   void failureTrailerBecomesRefusal() throws Exception {
     Metadata trailers = new Metadata();
     trailers.put(Failures.TRAILER, Failures.create(FailureCode.NOT_FOUND, "no state"));

@@ -110,26 +110,11 @@ final class WorkQueueTest extends ClientTestBase {
   }
 
   @Test
-  void redriveOfIdsNeverReachesAServerThatWouldRedriveAll() throws Exception {
-    server.setHandler(
-        Request.OperationCase.LIST_MESSAGES,
-        request -> createFailure(FailureCode.INVALID_ARGUMENT));
+  void redriveOfNoIdsSendsNoRequestThatWouldRedriveAll() throws Exception {
     WorkQueue queue = createClient().getQueue("queue");
 
     assertThat(queue.redriveMessages(List.of()).getOrThrow()).isEmpty();
-    assertThat(queue.redriveMessages(List.of("0-1"))).isInstanceOf(Outcome.Refused.class);
     assertThat(server.getRequests(Request.OperationCase.REDRIVE_QUEUE)).isEmpty();
-  }
-
-  @Test
-  void failedReadBeforeARepeatedMutationLeavesItsOutcomeUnknown() throws Exception {
-    server.setHandler(
-        Request.OperationCase.LIST_MESSAGES, request -> createFailure(FailureCode.UNAVAILABLE));
-    WorkQueue queue =
-        createClient(createOptions().setCallTimeout(Duration.ofMillis(200))).getQueue("queue");
-
-    assertThat(queue.redriveMessages(List.of("0-1"))).isInstanceOf(Outcome.Refused.class);
-    assertThat(queue.redriveMessages(List.of("0-1"), "id")).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
