@@ -15,13 +15,21 @@ from support import REPOSITORY, wait_until
 DELIVERY = {"message_id": "m1", "receipt": "r1", "attempt": 1, "valid_for_ms": 30_000, "key": "k"}
 # The work holds a lock on a file, which the server tests when the nack arrives.
 JOB = """
-import fcntl, os, signal, sys, time
+import asyncio, fcntl, signal, sys, time
+
+def take_lock():
+    file = open("lock", "w")
+    fcntl.flock(file, fcntl.LOCK_EX)
+    open("started", "w").close()
+    return file
 
 def hold_lock(seconds=600):
-    with open("lock", "w") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        open("started", "w").close()
+    with take_lock():
         time.sleep(seconds)
+
+async def await_with_lock():
+    with take_lock():
+        await asyncio.sleep(600)
 
 if __name__ == "__main__":
     if sys.argv[1:] == ["ignore-sigterm"]:
@@ -32,7 +40,7 @@ WORKER = """
 {prelude}
 import asyncio, concurrent.futures, multiprocessing, os, subprocess, sys, threading, time
 import wayline, wayline.aio, wayline._task_timer, wayline._worker
-from job import hold_lock
+from job import await_with_lock, hold_lock
 
 wayline._worker._POLL_DURATION = 0.2
 COMMAND = [sys.executable, "job.py"]
@@ -59,7 +67,7 @@ if {is_async}:
 else:
     wayline.Client().get_queue("jobs").run_worker(handle_task, **options)
 """
-GEVENT = "from gevent import monkey; monkey.patch_all()"
+GEVENT = "import gevent.monkey; gevent.monkey.patch_all()"
 TIMEOUT = "task_timeout=0.1"
 THREADS = "task_timeout=0.1, concurrency=2"
 
@@ -123,6 +131,12 @@ def run_worker(fake, tmp_path):
         ("await (await asyncio.create_subprocess_exec(*COMMAND)).wait()", TIMEOUT),
         ("await asyncio.to_thread(subprocess.run, COMMAND)", TIMEOUT),
         ("await asyncio.to_thread(hold_lock, 2)", TIMEOUT),
+        ("await asyncio.wait([asyncio.create_task(await_with_lock())])", TIMEOUT),
+        pytest.param(
+            "threading.Thread(target=hold_lock, daemon=True).start(); time.sleep(600)",
+            TIMEOUT,
+            marks=pytest.mark.xfail(strict=True, reason="a library's daemon thread never ends"),
+        ),
     ],
 )
 def test_timeout_ends_the_work_before_the_nack(run_worker, statement, options):
@@ -142,7 +156,14 @@ def test_grace_period_ends_the_work_before_the_refund(run_worker, statement):
 
 @pytest.mark.parametrize("options", [TIMEOUT, THREADS])
 @pytest.mark.parametrize(
-    "statement", ["hold_lock()", "subprocess.run(COMMAND)", "hold_lock(0)\n    while True: pass"]
+    "statement",
+    [
+        "hold_lock()",
+        "subprocess.run(COMMAND)",
+        "gevent.spawn(hold_lock).join()",
+        "gevent.spawn(subprocess.run, COMMAND).join()",
+        "hold_lock(0)\n    while True: pass",
+    ],
 )
 def test_timeout_ends_a_handler_under_gevent(run_worker, statement, options):
     status, nack = run_worker(statement, options, GEVENT)

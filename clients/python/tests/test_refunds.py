@@ -211,7 +211,7 @@ def test_task_of_a_closed_event_loop_is_refunded(fake):
         wait_for_refund(fake, "r1")
 
 
-@pytest.mark.xfail(strict=True, reason="a blocked handler may rely on its lease until it expires")
+@pytest.mark.xfail(strict=True, reason="a blocked handler keeps its key until kill_delay")
 def test_handler_that_blocks_on_a_thread_is_refunded_after_its_grace_period(fake, queue):
     stop, is_refunded, results = threading.Event(), threading.Event(), []
     fake.set_replies("dequeue", {"messages": [{**DELIVERY, "valid_for_ms": 900_000}]}, {})

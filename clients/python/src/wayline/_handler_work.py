@@ -1,11 +1,13 @@
-"""Records the subprocesses, threads and executor jobs that one call of a handler starts.
+"""Records the subprocesses, threads, executor jobs and coroutines that a handler's call starts.
 
 The standard library reports none of them, so the functions that start them are wrapped, once a
 worker has a `task_timeout` or `grace_period`. See journal/decisions/ending-a-handlers-work.md.
 """
 
+import asyncio
 import contextlib
 import functools
+import importlib
 import os
 import secrets
 import subprocess
@@ -13,10 +15,11 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from multiprocessing.process import BaseProcess
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple
 
+from ._interrupters import is_gevent_active
 from ._processes import ProcessTree, read_process_file
 
 # It identifies a subprocess whose parent has ended, such as a shell's background job.
@@ -24,27 +27,30 @@ _VARIABLE = "WAYLINE_HANDLER_CALL"
 _THREAD_ATTRIBUTE = "_wayline_work"
 _POPEN_ENV_INDEX = 10
 
-_Job: TypeAlias = "subprocess.Popen[Any] | BaseProcess | threading.Thread | Future[Any]"
-
 _current_work: "ContextVar[HandlerWork | None]" = ContextVar("handler_work")
 _popen_by_id: "weakref.WeakValueDictionary[int, subprocess.Popen[Any]]"
 _popen_by_id = weakref.WeakValueDictionary()
 _wrapped_functions: dict[tuple[type, str], object] = {}
 
 
-class HandlerWork:
-    """Create it on the handler's thread. `owns_thread` is false if handlers share that thread."""
+class _Greenlet(NamedTuple):
+    greenlet: Any
 
-    def __init__(self, *, owns_thread: bool) -> None:
+
+class HandlerWork:
+    """Create it on the handler's thread."""
+
+    def __init__(self) -> None:
         _wrap_standard_library()
         self.call_id = secrets.token_hex(8)
         self.processes = ProcessTree()
-        self._jobs: set[_Job] = set()
+        self._jobs: set[object] = set()
+        self._cancelled_jobs: set[object] = set()
         self._max_job_count = 0
-        self._thread_id = threading.get_native_id() if owns_thread else None
+        self._thread_id = None if is_gevent_active() else threading.get_native_id()
         self._earlier_child_ids = self._list_thread_children()
 
-    def add_job(self, job: _Job) -> None:
+    def add_job(self, job: object) -> None:
         self._jobs.add(job)
         if len(self._jobs) > self._max_job_count:
             self._jobs.difference_update([old for old in self._jobs.copy() if not _is_running(old)])
@@ -52,6 +58,9 @@ class HandlerWork:
 
     def find_remaining(self) -> bool:
         """Cancels queued jobs, updates `processes`, and returns whether anything still runs."""
+        for job in self._jobs.copy():
+            if isinstance(job, Future):
+                job.cancel()
         jobs = [job for job in self._jobs.copy() if _is_running(job)]
         root_ids = [job.pid or 0 for job in jobs if isinstance(job, subprocess.Popen | BaseProcess)]
         # These come from `os.system`, `os.fork` or C code. All handlers share the helper processes
@@ -63,10 +72,21 @@ class HandlerWork:
             and b"\0from multiprocessing." not in read_process_file(child_id, "cmdline")
         ]
         self.processes.update_members(root_ids, f"{_VARIABLE}={self.call_id}")
-        futures = [job for job in jobs if isinstance(job, Future) and not job.cancel()]
-        return bool(
-            self.processes or futures or any(isinstance(job, threading.Thread) for job in jobs)
+        return bool(self.processes) or any(
+            not isinstance(job, subprocess.Popen | BaseProcess) for job in jobs
         )
+
+    def cancel_coroutines(self) -> None:
+        """Cancels each asyncio task and greenlet once. Call it after the handler has returned,
+        because a second cancellation would interrupt the cleanup of those that it cancels itself.
+        """
+        for job in filter(_is_running, self._jobs - self._cancelled_jobs):
+            self._cancelled_jobs.add(job)
+            if isinstance(job, asyncio.Task):
+                with contextlib.suppress(RuntimeError):  # The loop is closed.
+                    job.get_loop().call_soon_threadsafe(job.cancel)
+            elif isinstance(job, _Greenlet):
+                job.greenlet.kill(block=False)
 
     def _list_thread_children(self) -> set[int]:
         if self._thread_id is None:
@@ -89,16 +109,20 @@ def _get_current_work() -> HandlerWork | None:
     return _current_work.get(getattr(threading.current_thread(), _THREAD_ATTRIBUTE, None))
 
 
-def _is_running(job: _Job) -> bool:
+def _is_running(job: object) -> bool:
     match job:
         case Future():
             return not job.done()
+        case asyncio.Task():
+            return not job.done() and job.get_loop().is_running()
+        case _Greenlet():
+            return not job.greenlet.dead
         case subprocess.Popen():
             return job.returncode is None
-    try:
-        return job.is_alive()
-    except (AssertionError, ValueError):  # The process object is inherited or closed.
-        return False
+        case BaseProcess() | threading.Thread():
+            with contextlib.suppress(AssertionError, ValueError):  # It is inherited or closed.
+                return job.is_alive()
+    return False
 
 
 def _create_popen(original: Callable[..., None], popen: Any, /, *args: Any, **kwargs: Any) -> None:
@@ -122,17 +146,11 @@ def _start_thread(original: Callable[..., None], thread: threading.Thread) -> No
     if work := _get_current_work():
         setattr(thread, _THREAD_ATTRIBUTE, work)
     try:
-        original(thread)
+        with record_work(None):  # Under gevent, the thread is also a greenlet.
+            original(thread)
     finally:
         if work and not thread.daemon:  # Libraries start daemon threads that never end.
             work.add_job(thread)
-
-
-def _submit_job(original: Callable[..., Future[Any]], /, *args: Any, **kwargs: Any) -> Future[Any]:
-    future = original(*args, **kwargs)
-    if work := _get_current_work():
-        work.add_job(future)
-    return future
 
 
 def _submit_thread_job(
@@ -149,12 +167,30 @@ def _submit_thread_job(
     return future
 
 
+def _create_future(original: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
+    future = original(*args, **kwargs)
+    if work := _get_current_work():
+        work.add_job(future)
+    return future
+
+
+def _record_greenlet(greenlet: Any) -> None:
+    if work := _get_current_work():
+        work.add_job(_Greenlet(greenlet))
+        if greenlet.gr_context is None:
+            greenlet.gr_context = Context()
+            greenlet.gr_context.run(_current_work.set, work)
+
+
 def _wrap_standard_library() -> None:
+    if is_gevent_active():  # It keeps its callbacks in a set.
+        importlib.import_module("gevent").Greenlet.add_spawn_callback(_record_greenlet)
+    _wrap_method(asyncio.BaseEventLoop, "create_task", _create_future)
     _wrap_method(subprocess.Popen, "__init__", _create_popen)
     _wrap_method(BaseProcess, "start", _start_process)
     _wrap_method(threading.Thread, "start", _start_thread)
     _wrap_method(ThreadPoolExecutor, "submit", _submit_thread_job)
-    _wrap_method(ProcessPoolExecutor, "submit", _submit_job)
+    _wrap_method(ProcessPoolExecutor, "submit", _create_future)
 
 
 def _wrap_method(owner: type, name: str, wrapper: Callable[..., object]) -> None:

@@ -15,7 +15,7 @@ from ._backup import KillOrder, Slot
 from ._caller import close_all_callers
 from ._clock import read_clock
 from ._handler_work import HandlerWork, record_work
-from ._interrupters import HandlerInterrupt, Interrupter, create_interrupter, is_gevent_active
+from ._interrupters import HandlerInterrupt, Interrupter, create_interrupter
 from ._notifier import Notifier
 from ._processes import kill_tree
 from ._renewer import logger
@@ -57,7 +57,7 @@ class TaskTimer:
         self._error = TimeoutError(
             f"the handler exceeded its task_timeout of {limits.task_timeout} s"
         )
-        self._work = HandlerWork(owns_thread=not is_gevent_active())
+        self._work = HandlerWork()
         self._interrupter = Interrupter()
         self._notifier = Notifier()
         # Each thread's decision whether the handler is overdue. The first one counts.
@@ -165,7 +165,8 @@ class TaskTimer:
             while not self._has_returned and read_clock() < scan_at:
                 self._notifier.wait_for(lambda: self._has_returned, _MIN_WAIT_DURATION)
                 self._interrupter.send_interrupt()
-            has_returned = self._has_returned
+            if has_returned := self._has_returned:
+                self._work.cancel_coroutines()
             if not self._work.find_remaining() and has_returned:
                 return
             if read_clock() >= kill_at:

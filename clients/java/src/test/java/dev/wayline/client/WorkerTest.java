@@ -33,8 +33,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -345,6 +347,23 @@ final class WorkerTest extends ClientTestBase {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  @Test
+  void workOnAnotherThreadEndsBeforeTheNack() throws Exception {
+    FutureTask<Completion> work = new FutureTask<>(new CompletableFuture<Completion>()::get);
+    startWorkerWithTaskTimeout(
+        message -> {
+          new Thread(work).start();
+          return work.get();
+        },
+        MINUTE);
+
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+    waitUntil(() -> !server.getRequests(NACK).isEmpty());
+
+    assertThat(work.cancel(true)).as("the known issue is fixed; invert this test").isTrue();
+    Assumptions.abort("Expected failure of a known issue: the work still ran at the nack");
   }
 
   static final class HangingWorker {
