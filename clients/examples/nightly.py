@@ -68,7 +68,6 @@ def extract_region(task):
                 "sales/transform",
                 encode_json(orders[offset : offset + ORDERS_PER_BATCH]),
                 key=format_name(date, region, offset),
-                group=task.group,
             )
             for offset in BATCH_OFFSETS
         ]
@@ -121,8 +120,8 @@ def wait_for_report(client, group, date):
     while (report := client.read_state(format_name(date, "report"))) is None:
         status = group.get_status()
         print(status, flush=True)
-        if status.state == "cancelled":
-            raise SystemExit(f"the group {group.name} was cancelled")
+        if status.reason:
+            raise SystemExit(f"the group {group.name} cannot finish: {status.reason}")
         time.sleep(1)
     return report.data.decode()
 

@@ -70,6 +70,21 @@ def forge_unfinished_group(history: ForgedHistory, is_violated: bool) -> None:
     call_group(history, "close_group", state="closed" if is_violated else "finished")
 
 
+@register_scenario(groups.check_group_finish)
+def forge_finish_after_deletion(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(group=GROUP)
+    edit_message(history, "delete_messages", "body", is_changed=True)
+    call_group(history, "close_group", state="finished" if is_violated else "failed")
+
+
+@register_scenario(groups.check_group_finish)
+def forge_failure_after_skip(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(group=GROUP)
+    request = {"queue": QUEUE, "message_ids": ["body"], "skip": True}
+    history.add_call("delete_messages", request, {"message_ids": ["body"]})
+    call_group(history, "close_group", state="failed" if is_violated else "finished")
+
+
 @register_scenario(groups.check_group_close)
 def forge_enqueue_after_close(history: ForgedHistory, is_violated: bool) -> None:
     call_group(history, "close_group")

@@ -8,7 +8,7 @@ from ..history import Call, group_by
 from .model import Message, Model, Violation
 
 GROUP_OPERATIONS = ("create_group", "get_group", "close_group", "cancel_group")
-COUNT_FIELDS = ("pending_count", "done_count", "dead_count", "removed_count")
+COUNT_FIELDS = ("pending_count", "done_count", "dead_count", "removed_count", "skipped_count")
 
 
 @dataclass(frozen=True)
@@ -20,13 +20,12 @@ class Group:
     def get_calls(self, *operations: str) -> list[Call]:
         return [call for call in self.calls if call.operation in operations and call.may_be_applied]
 
+    def find_reads(self, state: str) -> list[Call]:
+        return [call for call in self.calls if call.result.response.get("state") == state]
+
     def find_finish(self) -> tuple[float, list[Call]]:
         """Returns the first time at which a client knew that the group had finished, and why."""
-        proofs = [
-            (call.end, [call])
-            for call in self.calls
-            if call.result.response.get("state") == "finished"
-        ] + [
+        proofs = [(call.end, [call]) for call in self.find_reads("finished")] + [
             (delivery.received_at, [delivery.call])
             for follow_up in self.follow_ups
             for delivery in follow_up.deliveries
@@ -42,13 +41,26 @@ def find_groups(model: Model) -> Iterator[Group]:
         yield Group(calls[name], members[name], follow_ups[name])
 
 
+def list_removals(message: Message) -> list[Call]:
+    """Returns the deletions that fail the message's group."""
+    return [call for call in message.deletions if not call.request.get("skip")]
+
+
 def check_group_finish(model: Model) -> Iterator[Violation]:
     for group in find_groups(model):
         finish_time, evidence = group.find_finish()
+        removals = [call for member in group.members for call in list_removals(member)]
+        if failures := group.find_reads("failed"):
+            if evidence:
+                yield Violation("a group both failed and finished", [failures[0], *evidence])
+            if not removals:
+                yield Violation("a group failed without a removed message", failures[:1])
         if not evidence:
-            if not group.get_calls("cancel_group"):
-                yield Violation("a group never finished", group.calls[-1:])
+            if not failures and not group.get_calls("cancel_group"):
+                yield Violation("a group never ended", group.calls[-1:])
             continue
+        if confirmed := [call for call in removals if call.is_applied]:
+            yield Violation("a group finished despite a removed message", confirmed + evidence)
         if not any(close.start < finish_time for close in group.get_calls("close_group")):
             yield Violation("a group finished before its close", evidence)
         for member in group.members:
@@ -103,6 +115,6 @@ def check_group_counts(model: Model) -> Iterator[Violation]:
             if not minimum <= sum(counts) <= maximum:
                 yield Violation(f"a group counts {counts}, not {minimum} to {maximum}", [read])
             deleted_count = sum(bool(member.deletions) for member in added)
-            expected = [0, len(added) - deleted_count, 0, deleted_count]
+            expected = [0, len(added) - deleted_count, 0, 0, deleted_count]
             if read.result.response["state"] == "finished" and counts != expected:
                 yield Violation(f"a finished group counts {counts}, expected {expected}", [read])

@@ -31,6 +31,7 @@ RECOMPUTED_FIELDS = (
     "next",
     "partition_count",
     *COUNT_FIELDS,
+    "reason",
 )
 REQUIRED_OPERATIONS = ("acquire", "put_state", "get_state", "enqueue", "ack", "complete")
 

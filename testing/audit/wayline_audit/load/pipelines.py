@@ -13,6 +13,7 @@ CONSUMER_COUNT = 4
 PRODUCER_COUNT = 2
 PRIORITIES = ("high", "normal", "low")
 LISTED_STATES = ("ready", "delayed", "blocked", "in_flight")
+FINAL_STATES = ("finished", "failed", "cancelled")
 DRAIN_TIMEOUT_SECONDS = 90
 
 
@@ -126,7 +127,10 @@ class Pipeline:
         message_ids = {message["message_id"] for page in pages for message in page["messages"]}
         for operation, probability in (("delete_messages", 0.1), ("redrive", 0.6)):
             if selected_ids := [each for each in message_ids if random.random() < probability]:
-                self._client.run_operation(operation, queue=self._queue, message_ids=selected_ids)
+                fields: Json = {"queue": self._queue, "message_ids": selected_ids}
+                if operation == "delete_messages":
+                    fields["skip"] = random.random() < 0.7
+                self._client.run_operation(operation, **fields)
 
     def _operate_until_drained(self) -> str:
         """Returns the group's last state."""
@@ -137,7 +141,7 @@ class Pipeline:
                 self._client.run_operation("cancel_group", group=self._group)
             status = self._client.run_operation("get_group", group=self._group).response
             state = status.get("state", "")
-            if state in ("finished", "cancelled") and not has_messages(self._context, self._queue):
+            if state in FINAL_STATES and not has_messages(self._context, self._queue):
                 break
         return state
 

@@ -22,6 +22,7 @@ import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -47,6 +48,31 @@ final class PipelineCheckerTest {
     closeGroup("closed", 0);
     deliverTask(task);
     assertOnlyViolation(Check.GROUP_FINISHED_EARLY, () -> closeGroup("finished", 1));
+  }
+
+  @Test
+  void findsAFinishAfterAPurge() {
+    startGroup();
+    recordCall(
+        Request.newBuilder().setPurgeQueue(PurgeQueueRequest.newBuilder().setQueue(QUEUE)),
+        Response.newBuilder());
+    assertOnlyViolation(
+        Check.GROUP_FINISHED_EARLY,
+        () -> closeGroup(GroupStatus.newBuilder().setState("finished").setSkippedCount(1)));
+  }
+
+  @Test
+  void findsAFailureWithoutACause() {
+    acknowledgeTask(deliverTask(startGroup()));
+    var status = GroupStatus.newBuilder().setState("failed").setReason("reason").setRemovedCount(1);
+    assertOnlyViolation(Check.WRONG_GROUP_END, () -> closeGroup(status));
+  }
+
+  @Test
+  void findsAnUnreportedDuplicate() {
+    NewMessage.Builder message = NewMessage.newBuilder().setUniqueId("id");
+    deliverTask(enqueueTask("1", message));
+    assertOnlyViolation(Check.WRONG_DUPLICATE, () -> enqueueTask("1", message));
   }
 
   @Test
@@ -200,10 +226,13 @@ final class PipelineCheckerTest {
   }
 
   private void closeGroup(String state, int doneCount) {
+    closeGroup(GroupStatus.newBuilder().setState(state).setDoneCount(doneCount));
+  }
+
+  private void closeGroup(GroupStatus.Builder status) {
     recordCall(
         Request.newBuilder().setCloseGroup(CloseGroupRequest.newBuilder().setGroup(GROUP)),
-        Response.newBuilder()
-            .setCloseGroup(GroupStatus.newBuilder().setState(state).setDoneCount(doneCount)));
+        Response.newBuilder().setCloseGroup(status));
   }
 
   private Delivery enqueueTask(String messageId, NewMessage.Builder message) {

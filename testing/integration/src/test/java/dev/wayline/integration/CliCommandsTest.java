@@ -238,6 +238,34 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void endsAGroupByWhatHappenedToItsMessages() throws Exception {
+    shell.runScript(
+        """
+        for state in finished failed cancelled; do
+          echo '{"queue": "ends", "body_text": "'$state'"}' >$state
+        done
+        create_group() {
+          wayline group create $1 --follow-ups finished --failure-follow-ups failed \\
+            --cancel-follow-ups cancelled
+        }
+        create_group skipped
+        id=$(wayline queue enqueue parts body --group skipped --unique-id part)
+        wayline queue enqueue parts body --group skipped --unique-id part 2>&1 | grep duplicate
+        wayline group close skipped
+        wayline queue delete-messages parts $id --skip
+        wayline queue dequeue ends --wait 1m | grep 'body: finished'
+        create_group purged
+        wayline queue enqueue parts body --group purged
+        wayline group close purged
+        wayline queue purge parts
+        wayline queue dequeue ends --wait 1m | grep 'wayline.state=failed'
+        create_group purged 2>&1 | grep 'a rerun needs a new name'
+        """);
+    shell.assertFailure(
+        "wayline queue enqueue parts body --group purged --unique-id part", 2, "\"skipped\"");
+  }
+
+  @Test
   void prefersAnOptionInAnyPositionToItsVariable() throws Exception {
     assertThat(
             shell.runScript(

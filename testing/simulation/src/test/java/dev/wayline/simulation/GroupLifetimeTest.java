@@ -4,6 +4,8 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CancelGroupRequest;
@@ -18,6 +20,9 @@ import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,6 +101,39 @@ final class GroupLifetimeTest {
     script.scheduler.runForMillis(5_000);
     assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup().getState())
         .isEqualTo("finished");
+  }
+
+  @Test
+  void groupFailsIfARollbackHasLostOneOfItsMessages() {
+    sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
+    enqueueMessage(GROUP);
+    script.scheduler.runForMillis(2_000);
+    String partitionName =
+        script.cluster.getBucket().listRootNames().stream()
+            .filter(name -> ObjectNames.parseRootName(name).kind() == RootRef.Kind.QUEUE)
+            .collect(MoreCollectors.onlyElement());
+    byte[] oldRoot = script.cluster.getStore().readObject(partitionName);
+    enqueueMessage(GROUP);
+    sendCall(CloseGroupRequest.newBuilder().setGroup(GROUP));
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(5_000);
+    script.cluster.getBucket().disableChecks();
+    script
+        .cluster
+        .getStore()
+        .restoreObject(
+            new ObjectSummary(partitionName, oldRoot.length, "old", 0), Body.of(oldRoot), 0);
+    RecoveryRun recovery = new RecoveryRun(script.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
+
+    List<ByteString> bodies = script.startConsumer();
+    script.scheduler.runForMillis(10_000);
+
+    GroupStatus status = sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup();
+    assertThat(bodies).hasSize(1);
+    assertThat(status.getState()).isEqualTo("failed");
+    assertThat(status.getReason()).contains("rollback");
   }
 
   private void enqueueMessage(String group) {
