@@ -30,8 +30,11 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -83,6 +87,9 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   volatile Function<StreamObserver<PutStateResponse>, StreamObserver<PutStateRequest>> putHandler;
   volatile Consumer<StreamObserver<State>> getHandler;
 
+  /** Keeps the garbage collector from closing the sockets. */
+  private static final Queue<Socket> RESERVATIONS = new ConcurrentLinkedQueue<>();
+
   private final Map<Request.OperationCase, Function<Request, Response.Builder>> handlers =
       new ConcurrentHashMap<>();
   private final BlockingQueue<OpenCall> openCalls = new LinkedBlockingQueue<>();
@@ -96,8 +103,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
 
   FakeServer(int port, ServerCredentials credentials) throws IOException {
     server =
-        NettyServerBuilder.forAddress(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), port), credentials)
+        NettyServerBuilder.forAddress(reserveAddress(port), credentials)
             .addService(this)
             .intercept(this)
             .build()
@@ -105,6 +111,29 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     this.port = server.getPort();
     setHandler(Request.OperationCase.GET_CLUSTER_TIME, request -> createTime(CLUSTER_TIME_MILLIS));
     setOwner(this);
+  }
+
+  /**
+   * Binds a socket that does not listen, so that no other process's connection takes the port while
+   * its server restarts. Waits for a killed server, whose event loop closes its socket later.
+   */
+  private static SocketAddress reserveAddress(int port) throws IOException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (true) {
+      Socket reservation = new Socket();
+      try {
+        reservation.setReuseAddress(true);
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        RESERVATIONS.add(reservation);
+        return reservation.getLocalSocketAddress();
+      } catch (BindException e) {
+        reservation.close();
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      }
+    }
   }
 
   static Response.Builder createFailure(FailureCode code) {
