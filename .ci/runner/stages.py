@@ -23,8 +23,9 @@ SIMULATION_FLAGS = [
     f"-XX:ActiveProcessorCount={max(1, CORE_COUNT // 2)}",
     "-Djunit.jupiter.execution.parallel.config.dynamic.factor=1",
 ]
-# Each generates load from the test's own JVM, where it would starve other tests' clients.
-LOAD_TEST_CLASSES = ("BenchSmokeTest", "CapacityTest", "OutageScenarioTest")
+# Each has a JVM of its own. There it neither queues behind short tests for its slots, nor starves
+# their clients with the load that it generates.
+LOAD_TEST_CLASSES = ("BenchSmokeTest", "CapacityTest", "JobSurvivalTest", "OutageScenarioTest")
 
 
 def create_setup_stages(is_quick: bool) -> list[Stage]:
@@ -105,8 +106,12 @@ def _create_integration_stages(
         stages.append(_create_junit_stage(name, module, stage_classes, jvm_flags))
         stages[-1].dependencies += dependencies
         stages[-1].command += arguments
-        if name != "integration":
-            # Each run keeps 4 cores busy, and runs that start together reach that peak together.
+        if name == "integration":
+            # The optimizing compiler would use more CPU time than it saves in so short a run.
+            for variable in ("WAYLINE_SERVER_JVM_FLAGS", "WAYLINE_STORE_JVM_FLAGS"):
+                stages[-1].environment[variable] = "-XX:TieredStopAtLevel=1"
+        else:
+            # A test needs up to 4 cores, and tests that start together reach that peak together.
             stages[-1].command.append(
                 "--config=junit.jupiter.execution.parallel.config.dynamic.factor=0.1"
             )

@@ -49,9 +49,10 @@ def create_environment(**variables):
 @contextlib.contextmanager
 def start_wayline(*arguments):
     command = [LAUNCHER, *arguments]
-    with subprocess.Popen(
-        command, env=create_environment(), stdout=subprocess.PIPE, text=True
-    ) as process:
+    # The optimizing compiler would use more CPU time than it saves in so short a run.
+    flag = "-XX:TieredStopAtLevel=1"
+    environment = create_environment(WAYLINE_SERVER_JVM_FLAGS=flag, WAYLINE_STORE_JVM_FLAGS=flag)
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:

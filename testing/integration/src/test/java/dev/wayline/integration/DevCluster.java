@@ -16,6 +16,9 @@ record DevCluster(Shell.Script script, List<String> endpoints) {
         IntStream.range(firstPort, firstPort + SERVER_COUNT)
             .mapToObj(port -> "127.0.0.1:" + port)
             .toList();
+    // The optimizing compiler would use more CPU time than it saves in so short a run.
+    shell.setVariable("WAYLINE_SERVER_JVM_FLAGS", "-XX:TieredStopAtLevel=1");
+    shell.setVariable("WAYLINE_STORE_JVM_FLAGS", "-XX:TieredStopAtLevel=1");
     Shell.Script script = shell.startScript("exec " + launcher + " dev --port " + firstPort);
     script.awaitOutput(String.join(",", endpoints));
     shell.setEndpoints(endpoints);
