@@ -56,6 +56,7 @@ spec:
             - {name: WAYLINE_TLS_KEY, value: /etc/wayline/tls.key}
             - {name: WAYLINE_TLS_CA, value: /etc/wayline/ca.crt}
             - {name: WAYLINE_TLS_PEER_NAME, value: wayline.default.svc}
+            - {name: WAYLINE_STATE_DIRECTORY, value: /var/lib/wayline}
             # Without a CPU limit, the default would be the node's core count.
             - {name: WAYLINE_THREADS, value: "4"}
           resources:
@@ -74,11 +75,17 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: secrets, mountPath: /etc/wayline, readOnly: true}
+            - {name: state, mountPath: /var/lib/wayline}
             # Netty extracts its native libraries here.
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: secrets
           secret: {secretName: wayline}
+        # Lets a restarted container detect that the store has gone back. To cover new pods too,
+        # use a ReadWriteMany claim that user 10001 can write; all servers can share it. Never
+        # restore it together with the store.
+        - name: state
+          emptyDir: {}
         - name: tmp
           emptyDir: {}
 ---

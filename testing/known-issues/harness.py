@@ -207,7 +207,11 @@ class Deployment:
         self, command: Sequence[str], log_name: str = "other.log", **variables: str
     ) -> "subprocess.Popen[bytes]":
         """Starts `command` in its own process group, with OUTPUT_DIRECTORY set to `directory`."""
-        defaults = {"WAYLINE_ENDPOINTS": get_endpoints(), "OUTPUT_DIRECTORY": str(self.directory)}
+        defaults = {
+            "WAYLINE_ENDPOINTS": get_endpoints(),
+            "WAYLINE_STATE_DIRECTORY": str(self.directory / "server-state"),
+            "OUTPUT_DIRECTORY": str(self.directory),
+        }
         with (self.directory / log_name).open("ab") as log:
             process = subprocess.Popen(
                 command,

@@ -62,6 +62,7 @@ def endpoint(directory, tls):
             "server",
             *store_flags,
             f"--listen={endpoint}",
+            f"--state-directory={directory}/state",
             f"--token-file={directory}/tokens.json",
             f"--peer-secret-file={directory}/peer-secret",
             f"--tls-cert={directory}/server.pem",

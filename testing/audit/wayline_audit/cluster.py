@@ -98,6 +98,7 @@ class Server(Process):
             "--cleanup-interval-ms=3000",
         ]
         self.environment |= {
+            "WAYLINE_STATE_DIRECTORY": str(log_path.with_suffix(".state")),
             "LD_PRELOAD": libfaketime,
             "FAKETIME_TIMESTAMP_FILE": str(self._clock_path),
             "FAKETIME_CACHE_DURATION": "1",

@@ -15,6 +15,7 @@ import dev.wayline.server.security.SecurityOptions;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,13 @@ public final class ServerCommand implements Callable<Integer> {
   private boolean allowsUnauthenticated;
 
   @Option(
+      names = "--state-directory",
+      paramLabel = "DIR",
+      description =
+          "Holds a small file, by which the next server detects that the store has gone back. Default: $XDG_STATE_HOME/wayline or ~/.local/state/wayline.")
+  private Path stateDirectory = StateDirectory.getDefaultPath(System::getenv);
+
+  @Option(
       names = "--threads",
       paramLabel = "COUNT",
       description = "The number of event loops. Default: one for each core.")
@@ -119,6 +127,7 @@ public final class ServerCommand implements Callable<Integer> {
     return new ServerRunner(
             config,
             storeConfig,
+            stateDirectory,
             formatOptions,
             (format, hasMd5Tags) -> nodeOptions.toConfig(listenAddress, format, hasMd5Tags),
             listenAddress,
@@ -138,6 +147,7 @@ public final class ServerCommand implements Callable<Integer> {
           requireNonNullElseGet(maxConnectionCount, ConnectionLimit::computeDefault);
       checkArgument(
           connectionCount > 0, "--max-connections must be positive, not %s.", connectionCount);
+      checkArgument(!stateDirectory.toString().isEmpty(), "--state-directory must not be empty.");
       checkArgument(threadCount > 0, "--threads must be positive, not %s.", threadCount);
       ServerConfig config =
           new ServerConfig(

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
@@ -20,10 +21,13 @@ import dev.wayline.store.StoreProbe;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +44,7 @@ import picocli.CommandLine.ExitCode;
 record ServerRunner(
     ServerConfig config,
     StoreConfig storeConfig,
+    Path stateDirectory,
     FormatOptions formatOptions,
     BiFunction<Format, Boolean, NodeConfig> createNodeConfig,
     String listenAddress,
@@ -111,9 +116,14 @@ record ServerRunner(
     safe.risks().forEach(risk -> LOGGER.warn("The store is at risk: {}", risk.getDescription()));
     checkRouting(stores, loops.getFirst());
     NodeConfig nodeConfig = createNodeConfig.apply(format, safe.hasMd5Tags());
+    Executor stateWriter =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("wayline-state").daemon().factory());
+    LocalState localState = new StateDirectory(stateDirectory, storeConfig, stateWriter);
     Node node =
         hooks.decorateNode(
-            new WaylineNode(nodeConfig, resources, FeatureLevel.LATEST, config.memory()));
+            new WaylineNode(
+                nodeConfig, resources, FeatureLevel.LATEST, localState, config.memory()));
     peers.followStoreLatency(node::getStoreLatencyMicros);
     WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
     server.getMetrics().addStoreMetrics(storeMetrics);

@@ -1,5 +1,6 @@
 package dev.wayline.core.node;
 
+import dev.wayline.core.proto.WitnessRecord;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -57,6 +58,7 @@ public final class ObjectInspector {
             case MEMBERS -> Members.parseFrom(envelope.message());
             case CLOCKS -> ClockReadings.parseFrom(envelope.message());
             case WITNESS -> WitnessVersion.parseFrom(envelope.message());
+            case WITNESS_RECORD -> WitnessRecord.parseFrom(envelope.message());
             case ALARM -> Alarm.parseFrom(envelope.message());
             case BACKUP -> BackupManifest.parseFrom(envelope.message());
             case BACKUP_PART -> BackupPart.parseFrom(envelope.message());

@@ -3,8 +3,10 @@ package dev.wayline.core.node;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.migration.stored.OldFormats;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.rollback.LocalEvidence;
 import dev.wayline.core.rollback.ProcessLog;
 import dev.wayline.core.rollback.RollbackDetector;
 import dev.wayline.core.rollback.StoredAlarm;
@@ -29,6 +31,8 @@ final class RollbackGuard {
   private final Runnable stopServing;
   private final Consumer<String> onRefused;
   private final StoredAlarm alarm;
+  private final LocalEvidence evidence;
+  private boolean hasLostRecord;
   private @Nullable Format openFormat;
   private long detectionEndMillis;
 
@@ -36,6 +40,7 @@ final class RollbackGuard {
       Storage storage,
       ObjectStore store,
       RollbackDetector detector,
+      LocalState localState,
       Runnable stopServing,
       Consumer<String> onRefused) {
     this.storage = storage;
@@ -43,6 +48,7 @@ final class RollbackGuard {
     this.detector = detector;
     this.stopServing = stopServing;
     this.onRefused = onRefused;
+    this.evidence = new LocalEvidence(storage, localState, store.getEndpointCount());
     this.alarm = new StoredAlarm(storage.store());
   }
 
@@ -56,10 +62,10 @@ final class RollbackGuard {
           if (OldFormats.needsMigration(format)) {
             onRefused.accept(REPLACED_MESSAGE);
           } else if (format.getBucketId() == firstRead.getBucketId()) {
-            confirmAlarm(format, onOpen);
+            verifyBucket(format, onOpen);
           } else {
             // The recovery that wrote this format may have fenced the new witnesses.
-            detector.checkWitnesses(storage.loop(), () -> confirmAlarm(format, onOpen));
+            detector.checkWitnesses(storage.loop(), () -> verifyBucket(format, onOpen));
           }
         };
     detector.start(storage, store, this::handleAlarm);
@@ -74,6 +80,36 @@ final class RollbackGuard {
         .appendProcess(storage.processClocks().getLocalProcessId(), onStep);
   }
 
+  private void verifyBucket(Format format, Consumer<Format> onOpen) {
+    evidence.verifyRecords(
+        format, () -> handleLostRecord(format), () -> confirmAlarm(format, onOpen));
+  }
+
+  private void handleLostRecord(Format format) {
+    if (hasLostRecord) {
+      return;
+    }
+    hasLostRecord = true;
+    logger.warn("The store lacks a write that a file in --state-directory records");
+    if (openFormat != null) {
+      detector.recordRollback();
+      return;
+    }
+    // The store may also have lost recoveries, whose generations had higher tokens.
+    int maxGeneration = Math.max(format.getGeneration(), evidence.getMaxGeneration());
+    new BucketFormat(storage.loop(), store, onRefused)
+        .confirmFormat(
+            newest -> {
+              if (newest.getBucketId() == format.getBucketId()) {
+                alarm.raiseAlarm(
+                    Math.min(maxGeneration + 1, BucketRecovery.MAX_GENERATION),
+                    _ -> onRefused.accept(RollbackDetector.ALARM_MESSAGE));
+              } else {
+                onRefused.accept(REPLACED_MESSAGE);
+              }
+            });
+  }
+
   private void confirmAlarm(Format format, Consumer<Format> onOpen) {
     long delayMillis = detectionEndMillis - storage.loop().getMonotonicMillis();
     if (delayMillis > 0) {
@@ -82,12 +118,16 @@ final class RollbackGuard {
     }
     alarm.confirmAlarm(
         minGeneration -> {
+          if (hasLostRecord) {
+            return;
+          }
           if (format.getGeneration() < minGeneration) {
             onRefused.accept(RollbackDetector.ALARM_MESSAGE);
           } else if (!detector.isAlarmed()) {
             openFormat = format;
             detector.setGeneration(format.getGeneration());
             detector.startPolling(storage.loop());
+            detector.watchSequences(sequences -> evidence.saveRecord(format, sequences));
             onOpen.accept(format);
           }
         });

@@ -26,6 +26,7 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyWatcher;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -56,6 +57,7 @@ public final class WaylineNode implements Node {
 
   private final NodeConfig config;
   private final List<LoopResources> resources;
+  private final LocalState localState;
   private final TransferMemory memory;
   private final ChunkCache chunks;
   private final int controlIndex;
@@ -76,15 +78,20 @@ public final class WaylineNode implements Node {
   private volatile boolean isLeaving;
 
   public WaylineNode(NodeConfig config, List<LoopResources> resources) {
-    this(config, resources, FeatureLevel.LATEST);
+    this(config, resources, FeatureLevel.LATEST, LocalState.NONE);
   }
 
   /** Creates a node that acts as a release that supports up to {@code maxFeatureLevel}. */
-  public WaylineNode(NodeConfig config, List<LoopResources> resources, int maxFeatureLevel) {
+  public WaylineNode(
+      NodeConfig config,
+      List<LoopResources> resources,
+      int maxFeatureLevel,
+      LocalState localState) {
     this(
         config,
         resources,
         maxFeatureLevel,
+        localState,
         TransferMemory.createForHeap(MIN_HEAP_CHUNK_COUNT * config.chunkBytes()));
   }
 
@@ -93,7 +100,9 @@ public final class WaylineNode implements Node {
       NodeConfig config,
       List<LoopResources> resources,
       int maxFeatureLevel,
+      LocalState localState,
       TransferMemory memory) {
+    this.localState = localState;
     this.memory = memory;
     this.chunks = new ChunkCache(memory.chunkCacheBytes());
     this.config = config;
@@ -137,6 +146,7 @@ public final class WaylineNode implements Node {
                   storages.getLast(),
                   control.store(),
                   rollbackDetector,
+                  localState,
                   this::refuseCalls,
                   onRefused);
           new BucketOpener(
@@ -212,7 +222,12 @@ public final class WaylineNode implements Node {
             onDone.run();
           } else {
             membership.leaveCluster(
-                isShutdown, () -> controlLoop.schedule(LEAVE_DELAY_MILLIS, onDone));
+                isShutdown,
+                () -> {
+                  // The successor can then detect the loss of the last commits.
+                  controlLoop.schedule(LEAVE_DELAY_MILLIS / 2, rollbackDetector::startChecks);
+                  controlLoop.schedule(LEAVE_DELAY_MILLIS, onDone);
+                });
           }
         });
   }

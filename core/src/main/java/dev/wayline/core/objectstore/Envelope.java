@@ -42,6 +42,7 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     MEMBERS('M'),
     CLOCKS('T'),
     WITNESS('W'),
+    WITNESS_RECORD('L'),
     ALARM('A'),
     BACKUP('B'),
     BACKUP_PART('P'),

@@ -44,6 +44,8 @@ public final class RollbackDetector implements StoreGuard {
 
   private volatile List<CommitBarrier> barriers = List.of();
   private volatile boolean isAlarmed;
+  private final List<Witness> witnesses = new ArrayList<>();
+  private Consumer<List<Long>> sequenceListener = _ -> {};
   private volatile Runnable raiseAlarm = () -> {};
 
   /** No stored alarm applies until the generation is known. */
@@ -62,6 +64,7 @@ public final class RollbackDetector implements StoreGuard {
       long processId = storage.processClocks().getLocalProcessId();
       String name = ObjectNames.getWitnessName(index, processId);
       Witness witness = new Witness(storage.store(), name, storage.config().hasMd5Tags());
+      witnesses.add(witness);
       Sentinel sentinel =
           new Sentinel(storage.store(), ObjectNames.getSentinelName(index, processId));
       Checker checker = new Checker(storage, witness, sentinel, onAlarm);
@@ -90,6 +93,24 @@ public final class RollbackDetector implements StoreGuard {
             startPolling(loop);
           }
         });
+  }
+
+  /**
+   * Reports each witness's confirmed sequence, now and after each write check. Call it on the loop
+   * of the start.
+   */
+  public void watchSequences(Consumer<List<Long>> listener) {
+    sequenceListener = listener;
+    reportSequences();
+  }
+
+  private void reportSequences() {
+    sequenceListener.accept(witnesses.stream().map(Witness::getConfirmedSequence).toList());
+  }
+
+  /** Extends the witnesses at once, so that they follow every commit. Call it on the same loop. */
+  public void startChecks() {
+    barriers.forEach(CommitBarrier::startCheck);
   }
 
   /** Sets the generation that each later check compares with the stored alarm. */
@@ -217,6 +238,7 @@ public final class RollbackDetector implements StoreGuard {
       checkObjects(
           verdict -> {
             if (verdict == Witness.Verdict.INTACT) {
+              reportSequences();
               // Spares the later read checks their read of the sentinel.
               verifyVersion(witness.getConfirmedSequence(), _ -> {});
               onStep.run();

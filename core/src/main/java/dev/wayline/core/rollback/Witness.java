@@ -109,7 +109,7 @@ final class Witness {
     }
   }
 
-  private static WitnessVersion decodeVersion(Found found) throws CorruptObjectException {
+  static WitnessVersion decodeVersion(Found found) throws CorruptObjectException {
     return Envelope.decodeObject(found.body(), Envelope.Kind.WITNESS, WitnessVersion.parser());
   }
 

@@ -74,6 +74,28 @@ final class RollbackTest {
   }
 
   @Test
+  void oldDiskIsRefusedAlthoughNoServerRanDuringItsRestore() throws Exception {
+    cluster.stopServer(0);
+    store.close();
+    shell.runScript("cp -a data backup");
+    store.startProcess();
+    cluster.startServers();
+    long lostToken = acquireToken();
+    cluster.stopServer(0);
+
+    store.close();
+    shell.runScript("rm -r data && mv backup data");
+    store.startProcess();
+
+    assertThatIllegalStateException()
+        .isThrownBy(cluster::startServers)
+        .withMessageContaining("wayline recover");
+    shell.runScript("wayline recover --workers-stopped");
+    cluster.startServers();
+    assertThat(acquireToken()).isGreaterThan(lostToken);
+  }
+
+  @Test
   void emptiedBucketStopsTheServer() throws Exception {
     acquireToken();
 

@@ -59,6 +59,7 @@ final class Shell implements AutoCloseable {
     Path tools = REPOSITORY.resolve(".tools/shell/bin");
     setVariable("PATH", distribution.resolve("bin") + ":" + tools + ":" + System.getenv("PATH"));
     setVariable("WAYLINE_CACHE_DIR", Path.of("target/class-cache").toAbsolutePath());
+    setVariable("XDG_STATE_HOME", directory.toAbsolutePath().resolve(".state"));
     setVariable("REPOSITORY", REPOSITORY);
   }
 

@@ -181,6 +181,8 @@ public final class LocalCluster implements AutoCloseable {
             getAccessKeyId(index),
             "AWS_SECRET_ACCESS_KEY",
             storeAccess.secretAccessKey(),
+            "WAYLINE_STATE_DIRECTORY",
+            logDirectory.resolve("state").toAbsolutePath().toString(),
             "AWS_REGION",
             "us-east-1",
             "AWS_EC2_METADATA_DISABLED",

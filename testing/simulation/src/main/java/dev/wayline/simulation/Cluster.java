@@ -8,6 +8,8 @@ import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.LocalState;
+import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -54,12 +57,17 @@ final class Cluster {
   private final Map<String, Long> wallOffsetsByAddress = new HashMap<>();
   private final List<Counters> serverCounters = new ArrayList<>();
   private final Map<String, Integer> maxFeatureLevelsByAddress = new HashMap<>();
+  private final Map<String, Map<String, ByteString>> stateDirectoriesByMachine = new HashMap<>();
   private List<String> endpoints;
   private Scenario scenario;
   private BiPredicate<ServerProcess, StoreRequest> storeRequestFilter = (_, _) -> true;
   private BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory =
       (config, resources) ->
-          new WaylineNode(config, resources, getMaxFeatureLevel(config.address()));
+          new WaylineNode(
+              config,
+              resources,
+              getMaxFeatureLevel(config.address()),
+              createLocalState(config.address(), resources.getLast().loop()));
   private double wrongListingFraction;
   private long wallOriginMillis = WALL_ORIGIN_MILLIS;
   private long witnessWriteCount;
@@ -271,6 +279,23 @@ final class Cluster {
   /** Lets a directed test choose the release that later processes run. */
   void setNodeFactory(BiFunction<NodeConfig, List<Node.LoopResources>, WaylineNode> nodeFactory) {
     this.nodeFactory = nodeFactory;
+  }
+
+  /** In half of the runs the servers share one. That of the bucket's copy is always separate. */
+  Map<String, ByteString> getStateDirectory(String address) {
+    boolean isShared = format.getBucketId() % 2 == 0 && !address.equals(COPY_ADDRESS);
+    return stateDirectoriesByMachine.computeIfAbsent(isShared ? "" : address, _ -> new TreeMap<>());
+  }
+
+  /** Makes later processes start without evidence of a rollback, as on new machines. */
+  void clearStateDirectories() {
+    stateDirectoriesByMachine.values().forEach(Map::clear);
+  }
+
+  private LocalState createLocalState(String address, Loop loop) {
+    return getMaxFeatureLevel(address) < FeatureLevel.RELEASE_0_5
+        ? LocalState.NONE
+        : new SimulatedLocalState(getStateDirectory(address), "file" + serverCounters.size(), loop);
   }
 
   WaylineNode createNode(NodeConfig config, List<Node.LoopResources> resources) {

@@ -21,8 +21,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * A run in which the store goes back twice to one snapshot while no server runs, and nobody
- * notices. No token, message ID or receipt may repeat, and no lost receipt may have an effect.
+ * A run in which the store goes back twice to one snapshot while no server runs, and the servers
+ * lose their state directories. No token, message ID or receipt may repeat, and no lost receipt may
+ * have an effect.
  */
 final class ColdRollbackRun {
   private static final String QUEUE = "queue";
@@ -80,10 +81,14 @@ final class ColdRollbackRun {
           ackReceipts(current).stream().allMatch(ReceiptResult::getOk),
           "A current receipt was refused");
       if (rollbackCount == 2) {
+        verifyDetection(snapshotMicros);
         return;
       }
       lostReceipts.addAll(current);
+      cluster.killAllServers();
+      cluster.clearStateDirectories();
       rollBack(snapshotMicros);
+      operator.restartServers();
     }
   }
 
@@ -91,7 +96,17 @@ final class ColdRollbackRun {
     cluster.killAllServers();
     scheduler.runForMillis(5_000);
     RollbackRun.restoreBucket(scheduler, cluster, snapshotMicros);
-    operator.restartServers();
+  }
+
+  /** With their state directories, the servers refuse the third rollback. */
+  private void verifyDetection(long snapshotMicros) {
+    rollBack(snapshotMicros);
+    cluster.startAllServers();
+    verify(
+        !scheduler.runUntil(
+            () -> cluster.getProcesses().stream().anyMatch(server -> server.getNode().isReady()),
+            20_000),
+        "A server became ready on a store that lacks its predecessor's witness");
   }
 
   private void runLeaseCycles() {

@@ -84,6 +84,7 @@ final class RecoveryRun {
     cluster.killAllServers();
     scheduler.runForMillis(5_000);
     RollbackRun.restoreBucket(scheduler, cluster, backupMicros);
+    cluster.clearStateDirectories();
     scheduler.runForMillis(20_000);
   }
 

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.Node.LoopResources;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.simulation.Network.Link;
@@ -323,7 +324,8 @@ final class PeerDiscoveryTest {
             new WaylineNode(
                 config,
                 resources.stream().map(loop -> addFaults(config.address(), loop)).toList(),
-                newCluster.getMaxFeatureLevel(config.address())));
+                newCluster.getMaxFeatureLevel(config.address()),
+                LocalState.NONE));
   }
 
   private LoopResources addFaults(String source, LoopResources resources) {

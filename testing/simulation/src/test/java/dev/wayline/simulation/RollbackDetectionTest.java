@@ -384,6 +384,7 @@ final class RollbackDetectionTest {
     cluster.killAllServers();
     store.dropPendingWrites();
     rollBack(syncMicros);
+    cluster.clearStateDirectories();
     restartServer();
     Response response =
         awaitResponse(request.setDequeue(ScriptedCluster.newDequeue(ScriptedCluster.QUEUE)));
@@ -392,6 +393,8 @@ final class RollbackDetectionTest {
   }
 
   private void assertHigherTokenAfterRestart() {
+    cluster.killAllServers();
+    cluster.clearStateDirectories();
     restartServer();
     assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isGreaterThan(lostToken);
   }

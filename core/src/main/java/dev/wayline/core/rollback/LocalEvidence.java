@@ -1,0 +1,147 @@
+package dev.wayline.core.rollback;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.wayline.core.async.Join;
+import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.LocalState;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.WitnessRecord;
+import dev.wayline.core.rollback.Witness.Verdict;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the versions of this process's witnesses in {@link LocalState}, and tests those of the
+ * machine's earlier processes. That detects a rollback while no server ran. A record stays true for
+ * ever, so its age and origin do not matter. See journal/decisions/local-rollback-evidence.md.
+ */
+public final class LocalEvidence {
+  private static final Logger logger = LoggerFactory.getLogger(LocalEvidence.class);
+
+  /** Reads can lag without bound, so the server then starts, and the attempts continue. */
+  private static final int BLOCKING_ATTEMPT_COUNT = 5;
+
+  private static final int MAX_ATTEMPT_COUNT = 600;
+  private static final long RETRY_MILLIS = 1000;
+  private static final int CONCURRENCY = 16;
+
+  private final Storage storage;
+  private final LocalState state;
+  private final int endpointCount;
+  private final Map<String, WitnessRecord> recordsByName = new TreeMap<>();
+  private final List<String> provenNames = new ArrayList<>();
+
+  public LocalEvidence(Storage storage, LocalState state, int endpointCount) {
+    this.storage = storage;
+    this.state = state;
+    this.endpointCount = endpointCount;
+    state.getRecords().forEach(this::addRecord);
+  }
+
+  private void addRecord(String name, ByteString body) {
+    try {
+      recordsByName.put(
+          name, Envelope.decodeObject(body, Envelope.Kind.WITNESS_RECORD, WitnessRecord.parser()));
+    } catch (CorruptObjectException e) {
+      logger.warn("Ignoring the damaged file {} in --state-directory: {}", name, e.getMessage());
+      provenNames.add(name);
+    }
+  }
+
+  /** Returns the highest generation that this machine has served, with any bucket ID. */
+  public int getMaxGeneration() {
+    return recordsByName.values().stream().mapToInt(WitnessRecord::getGeneration).max().orElse(0);
+  }
+
+  /**
+   * Tests the records of the bucket with {@code format}. {@code onRolledBack} runs for each that
+   * the store has lost, possibly after {@code onDone}.
+   */
+  public void verifyRecords(Format format, Runnable onRolledBack, Runnable onDone) {
+    Map<String, WitnessRecord> records =
+        Maps.filterValues(
+            recordsByName,
+            record ->
+                record.getBucketId() == format.getBucketId()
+                    && record.getSequencesCount() == endpointCount);
+    Pipeline.runSteps(
+        records.entrySet(),
+        CONCURRENCY,
+        (record, onStep) ->
+            new Verification(record.getKey(), record.getValue(), onRolledBack, onStep).runAttempt(),
+        onDone);
+  }
+
+  /** This record replaces the proven ones, because their versions are older than its own. */
+  public void saveRecord(Format format, List<Long> sequences) {
+    WitnessRecord record =
+        WitnessRecord.newBuilder()
+            .setBucketId(format.getBucketId())
+            .setGeneration(format.getGeneration())
+            .setProcessId(storage.processClocks().getLocalProcessId())
+            .addAllSequences(sequences)
+            .build();
+    state.saveRecord(Envelope.encodeObject(Envelope.Kind.WITNESS_RECORD, record));
+    provenNames.forEach(state::deleteRecord);
+    provenNames.clear();
+  }
+
+  private final class Verification {
+    private final String name;
+    private final List<WitnessProof> proofs;
+    private final Runnable onRolledBack;
+    private final Runnable onUnblocked;
+    private int attemptCount;
+
+    Verification(String name, WitnessRecord record, Runnable onRolledBack, Runnable onUnblocked) {
+      this.name = name;
+      this.onRolledBack = onRolledBack;
+      this.onUnblocked = onUnblocked;
+      this.proofs =
+          IntStream.range(0, endpointCount)
+              .mapToObj(
+                  index ->
+                      new WitnessProof(
+                          storage.store(),
+                          ObjectNames.getWitnessName(index, record.getProcessId()),
+                          record.getSequences(index)))
+              .toList();
+    }
+
+    void runAttempt() {
+      Join.<WitnessProof, Verdict>runAll(
+          proofs,
+          (proof, onVerdict, _) -> proof.runAttempt(onVerdict),
+          verdicts -> handleVerdict(Collections.max(verdicts)),
+          _ -> {});
+    }
+
+    private void handleVerdict(Verdict verdict) {
+      attemptCount++;
+      if (verdict == Verdict.INTACT) {
+        provenNames.add(name);
+      } else if (verdict == Verdict.ROLLED_BACK) {
+        onRolledBack.run();
+      } else if (attemptCount < BLOCKING_ATTEMPT_COUNT) {
+        runAttempt();
+        return;
+      } else if (attemptCount < MAX_ATTEMPT_COUNT) {
+        storage.loop().schedule(RETRY_MILLIS, this::runAttempt);
+      }
+      if (attemptCount <= BLOCKING_ATTEMPT_COUNT) {
+        onUnblocked.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.wayline.core.rollback;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.core.proto.WitnessVersion;
+import dev.wayline.core.rollback.Witness.Verdict;
+import java.util.function.Consumer;
+
+/**
+ * Tests whether the store still has a version of another process's {@link Witness}, or a later one.
+ * A read of an earlier version may be stale, so only a CAS of the same bytes proves a rollback.
+ * That write can be repeated, and fails on an intact store, where the process may still be running.
+ */
+record WitnessProof(StoreClient store, String name, long minSequence) {
+  /** Stands for a missing object, since its sequence is below every witness's. */
+  private static final ByteString EMPTY_VERSION =
+      Envelope.encodeObject(Envelope.Kind.WITNESS, WitnessVersion.getDefaultInstance());
+
+  /** Reports {@code INTACT}, {@code INCONCLUSIVE} or {@code ROLLED_BACK}. */
+  void runAttempt(Consumer<Verdict> onVerdict) {
+    store.getObject(
+        name,
+        Priority.CONTROL,
+        (result, _) -> {
+          switch (result) {
+            case Found found -> examineVersion(found, onVerdict);
+            case NotFound _ -> confirmVersion(EMPTY_VERSION, new IfAbsent(), onVerdict);
+            default -> onVerdict.accept(Verdict.INCONCLUSIVE);
+          }
+          return true;
+        });
+  }
+
+  private void examineVersion(Found found, Consumer<Verdict> onVerdict) {
+    WitnessVersion version;
+    try {
+      version = Witness.decodeVersion(found);
+    } catch (CorruptObjectException e) {
+      onVerdict.accept(Verdict.INCONCLUSIVE);
+      return;
+    }
+    // Whoever has fenced that process stores the alarm too.
+    if (version.getRolledBack() || version.getSequence() >= minSequence) {
+      onVerdict.accept(Verdict.INTACT);
+    } else {
+      confirmVersion(found.body(), new IfMatch(found.tag()), onVerdict);
+    }
+  }
+
+  private void confirmVersion(
+      ByteString body, Precondition precondition, Consumer<Verdict> onVerdict) {
+    store.putObject(
+        name,
+        body,
+        precondition,
+        Priority.CONTROL,
+        (result, _) -> {
+          onVerdict.accept(result instanceof Written ? Verdict.ROLLED_BACK : Verdict.INCONCLUSIVE);
+          return true;
+        });
+  }
+}
