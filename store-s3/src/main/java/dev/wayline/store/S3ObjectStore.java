@@ -29,6 +29,7 @@ import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.store.S3Request.Header;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -55,15 +56,23 @@ final class S3ObjectStore implements ObjectStore {
   private final String storePrefix;
   private final List<Header> encryptionHeaders;
   private final List<ConnectionPool> pools;
+  private final DateHeaderClock clock;
   private final boolean hasCustomEndpoint;
   private RequestObserver observer = (_, _, _) -> {};
 
-  S3ObjectStore(EventLoop loop, StoreConfig config, List<ConnectionPool> pools) {
+  S3ObjectStore(
+      EventLoop loop, StoreConfig config, List<ConnectionPool> pools, DateHeaderClock clock) {
+    this.clock = clock;
     this.loop = loop;
     this.storePrefix = config.prefix();
     this.encryptionHeaders = config.encryption().listHeaders();
     this.pools = pools;
     this.hasCustomEndpoint = !config.endpoints().isEmpty();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return clock.getWallMillis();
   }
 
   void setObserver(RequestObserver observer) {
@@ -278,22 +287,23 @@ final class S3ObjectStore implements ObjectStore {
       String name, S3Request request, Consumer<S3Response> onResponse, Consumer<Failed> onFailure) {
     checkState(loop.inEventLoop(), "an ObjectStore may only be called on its event loop");
     long startNanos = System.nanoTime();
-    getPool(name)
-        .submitExchange(
-            new Exchange(
-                request,
-                response -> {
-                  observer.onRequestEnded(
-                      request.method(), response.status(), System.nanoTime() - startNanos);
-                  onResponse.accept(response);
-                },
-                failure -> {
-                  observer.onRequestEnded(
-                      request.method(),
-                      RequestObserver.NO_RESPONSE,
-                      System.nanoTime() - startNanos);
-                  onFailure.accept(failure);
-                }));
+    ConnectionPool pool = getPool(name);
+    pool.submitExchange(
+        new Exchange(
+            request,
+            response -> {
+              observer.onRequestEnded(
+                  request.method(), response.status(), System.nanoTime() - startNanos);
+              if (pool.equals(pools.getFirst())) {
+                clock.recordHeader(response.headers().get(HttpHeaderNames.DATE));
+              }
+              onResponse.accept(response);
+            },
+            failure -> {
+              observer.onRequestEnded(
+                  request.method(), RequestObserver.NO_RESPONSE, System.nanoTime() - startNanos);
+              onFailure.accept(failure);
+            }));
   }
 
   private ConnectionPool getPool(String name) {

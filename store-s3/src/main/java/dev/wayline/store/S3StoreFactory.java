@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -26,6 +27,7 @@ public final class S3StoreFactory implements AutoCloseable {
   private final ClientLimits limits;
   private final DescriptorBudget descriptors;
   private final List<Connector> connectors = new ArrayList<>();
+  private final DateHeaderClock clock = createClock();
   private final AtomicInteger poolCount = new AtomicInteger();
 
   /**
@@ -84,7 +86,7 @@ public final class S3StoreFactory implements AutoCloseable {
 
   S3ObjectStore createS3Store(EventLoop loop) {
     poolCount.addAndGet(connectors.size());
-    return new S3ObjectStore(loop, config, createPools(loop));
+    return new S3ObjectStore(loop, config, createPools(loop), clock);
   }
 
   /**
@@ -93,8 +95,15 @@ public final class S3StoreFactory implements AutoCloseable {
    */
   public List<FutureStore> createEndpointStores(EventLoop loop) {
     return createPools(loop).stream()
-        .map(pool -> new FutureStore(new S3ObjectStore(loop, config, List.of(pool)), loop))
+        .map(
+            pool ->
+                new FutureStore(
+                    new S3ObjectStore(loop, config, List.of(pool), createClock()), loop))
         .toList();
+  }
+
+  private static DateHeaderClock createClock() {
+    return new DateHeaderClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
   }
 
   private List<ConnectionPool> createPools(EventLoop loop) {

@@ -1,8 +1,10 @@
 package dev.wayline.core.membership;
 
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
@@ -24,21 +26,15 @@ public final class ClockRecorder {
   private final Storage storage;
   private int readCount;
   private long nextWriteMillis;
-  private long savedTimeMillis;
-  private long savedWallMillis;
+  private ClockChecks.Reading saved = ClockChecks.Reading.NONE;
 
   public ClockRecorder(Storage storage) {
     this.storage = storage;
   }
 
-  /** Returns the highest cluster time that has been read or written, or 0. */
-  long getSavedTimeMillis() {
-    return savedTimeMillis;
-  }
-
-  /** Returns the wall time of the server that saved {@link #getSavedTimeMillis}, at that moment. */
-  long getSavedWallMillis() {
-    return savedWallMillis;
+  /** Returns the reading with the highest cluster time that has been read or written. */
+  ClockChecks.Reading getSavedReading() {
+    return saved;
   }
 
   boolean isLoaded() {
@@ -72,29 +68,29 @@ public final class ClockRecorder {
       return;
     }
     nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
-    ClockReadings readings = storage.processClocks().exportReadings(storage.loop());
-    updateSavedTime(
-        storage.clusterClock().getTimeMillis(storage.loop()), storage.loop().getWallMillis());
-    readings =
-        readings.toBuilder()
-            .setClusterTimeMs(savedTimeMillis)
-            .setWallOffsetMs(savedWallMillis - savedTimeMillis)
-            .build();
+    ClockReadings.Builder readings =
+        storage.processClocks().exportReadings(storage.loop()).toBuilder();
+    updateSavedReading(storage.readClocks());
+    readings
+        .setClusterTimeMs(saved.clusterMillis())
+        .setWallOffsetMs(saved.wallMillis() - saved.clusterMillis());
+    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      readings.setStoreTimeMs(saved.storeMillis());
+    }
     storage
         .store()
         .putObject(
             ObjectNames.CLOCKS,
-            Envelope.encodeObject(Envelope.Kind.CLOCKS, readings),
+            Envelope.encodeObject(Envelope.Kind.CLOCKS, readings.build()),
             new Unconditional(),
             Priority.NORMAL,
             (result, _) -> !(result instanceof Failed))
         .setTimeout(INTERVAL_MILLIS, () -> {});
   }
 
-  private void updateSavedTime(long timeMillis, long wallMillis) {
-    if (timeMillis > savedTimeMillis) {
-      savedTimeMillis = timeMillis;
-      savedWallMillis = wallMillis;
+  private void updateSavedReading(ClockChecks.Reading reading) {
+    if (reading.clusterMillis() > saved.clusterMillis()) {
+      saved = reading;
     }
   }
 
@@ -103,8 +99,11 @@ public final class ClockRecorder {
       ClockReadings readings =
           Envelope.decodeObject(found.body(), Envelope.Kind.CLOCKS, ClockReadings.parser());
       storage.processClocks().importReadings(storage.loop(), readings);
-      updateSavedTime(
-          readings.getClusterTimeMs(), readings.getClusterTimeMs() + readings.getWallOffsetMs());
+      updateSavedReading(
+          new ClockChecks.Reading(
+              readings.getClusterTimeMs(),
+              readings.getClusterTimeMs() + readings.getWallOffsetMs(),
+              readings.getStoreTimeMs()));
     } catch (CorruptObjectException e) {
       storage.store().reportCorruption(ObjectNames.CLOCKS, e.getMessage());
     }

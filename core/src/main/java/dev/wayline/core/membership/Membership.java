@@ -3,8 +3,8 @@ package dev.wayline.core.membership;
 import static dev.wayline.core.membership.LatencyMonitor.TICK_MILLIS;
 
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
@@ -44,7 +44,6 @@ public final class Membership {
   private final Collection<Peer> peers;
   private final MemberRegistry registry;
   private final ClockRecorder clockRecorder;
-  private final StoreClock storeClock;
   private final StoreMonitor storeMonitor;
   private final AbsenceTracker absence;
   private final LatencyMonitor latencyMonitor;
@@ -58,9 +57,6 @@ public final class Membership {
 
   /** Whether this server, which has left, commits its own open calls while no other owns roots. */
   private boolean isFallbackOwner;
-
-  /** Whether the member list has had another process at this address, or an earlier release. */
-  private boolean hasPredecessor;
 
   private long viewNumber;
   private long ownersDigest;
@@ -122,18 +118,11 @@ public final class Membership {
         new MemberRegistry(
             storage,
             self,
-            (member, mayBeStale) -> {
-              hasPredecessor |=
-                  (member.getAddress().equals(address)
-                          && member.getProcessId() != self.getProcessId())
-                      || member.getMaxFeatureLevel() < self.getMaxFeatureLevel();
-              heartbeats.addMember(member, mayBeStale);
-            },
+            heartbeats::addMember,
             heartbeats::isAbandoned,
             listener::onFeatureLevelAgreed,
             listener::onRefused);
     this.clockRecorder = new ClockRecorder(storage);
-    this.storeClock = new StoreClock(storage);
     this.storeMonitor = new StoreMonitor(storage);
     this.absence = new AbsenceTracker(storeMonitor, peers);
     this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
@@ -233,18 +222,7 @@ public final class Membership {
     if (phase == Phase.REGISTERING
         && (isPrepared || startupTickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
-      if (!storage.clusterClock().isSet()) {
-        String processName =
-            ObjectNames.getProcessName(storage.processClocks().getLocalProcessId());
-        if (clockRecorder.getSavedTimeMillis() > 0) {
-          storeClock.startRead(processName);
-        } else if (hasPredecessor) {
-          // A new bucket has no cluster time.
-          storeClock.startCatalogRead(processName);
-        }
-      }
     } else if (phase == Phase.DISCOVERING
-        && !storeClock.isReading()
         && (startupTickCount > MAX_STARTUP_TICK_COUNT
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
       startServing();
@@ -253,23 +231,19 @@ public final class Membership {
 
   private void startServing() {
     phase = Phase.SERVING;
-
-    long savedMillis = clockRecorder.getSavedTimeMillis();
-    long wallMillis = loop.getWallMillis();
-    if (savedMillis > 0 && !storage.clusterClock().isSet()) {
-      // The cluster time may have been behind the wall clock already, which is not downtime.
-      long downtimeMillis = storeClock.estimateDowntimeMillis(clockRecorder.getSavedWallMillis());
-      wallMillis = Math.min(wallMillis, savedMillis + downtimeMillis);
-    } else if (!storage.clusterClock().isSet()) {
-      wallMillis = storeClock.limitWallTimeByCatalog(wallMillis);
-    }
+    ClockChecks.Reading saved = clockRecorder.getSavedReading();
+    ClockChecks.Reading now = storage.readClocks();
+    long startMillis =
+        storage.clusterClock().isSet()
+            ? Math.max(saved.clusterMillis(), now.wallMillis())
+            : ClockChecks.computeStartMillis(saved, now.wallMillis(), now.storeMillis());
     long roundTripMillis =
         peers.stream()
             .filter(Peer::isReachable)
             .mapToLong(peer -> peer.roundTripMillis)
             .min()
             .orElse(0);
-    storage.clusterClock().adoptWallTime(loop, Math.max(savedMillis, wallMillis), roundTripMillis);
+    storage.clusterClock().adoptWallTime(loop, startMillis, roundTripMillis);
   }
 
   private void detectStall() {

@@ -1,6 +1,5 @@
 package dev.wayline.core.node;
 
-import dev.wayline.core.proto.WitnessRecord;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -23,6 +22,7 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.V1Segment;
+import dev.wayline.core.proto.WitnessRecord;
 import dev.wayline.core.proto.WitnessVersion;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.StoredRows;

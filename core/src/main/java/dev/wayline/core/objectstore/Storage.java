@@ -1,5 +1,6 @@
 package dev.wayline.core.objectstore;
 
+import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.clock.ServerStalls;
@@ -50,6 +51,11 @@ public record Storage(
         store,
         new PayloadReader(store, cacheBytes),
         new Deleter(loop, store));
+  }
+
+  public ClockChecks.Reading readClocks() {
+    return new ClockChecks.Reading(
+        clusterClock.getTimeMillis(loop), loop.getWallMillis(), store.getWallMillis());
   }
 
   /**

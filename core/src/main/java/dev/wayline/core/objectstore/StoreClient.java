@@ -72,6 +72,11 @@ public final class StoreClient {
     return loop;
   }
 
+  /** As {@link ObjectStore#getWallMillis}. */
+  public long getWallMillis() {
+    return store.getWallMillis();
+  }
+
   public StoreGuard getGuard() {
     return guard;
   }

@@ -39,6 +39,14 @@ public interface ObjectStore {
     return 500;
   }
 
+  /**
+   * Returns the Unix time of the first endpoint, as its responses have shown it, or 0 if none has.
+   * It is about a second behind at most.
+   */
+  default long getWallMillis() {
+    return 0;
+  }
+
   /** A byte range; {@code length} is positive. */
   record Range(long offset, int length) {}
 

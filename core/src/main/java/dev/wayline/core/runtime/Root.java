@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
@@ -104,7 +105,9 @@ public final class Root {
     deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
-    timeFloor = NumberFloors.computeTimeFloor(getFormat(), storage.loop().getWallMillis());
+    timeFloor =
+        NumberFloors.computeTimeFloor(
+            getFormat(), ClockChecks.estimateWallMillis(storage.readClocks()));
   }
 
   public RootId getId() {

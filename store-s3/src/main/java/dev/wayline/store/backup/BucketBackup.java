@@ -19,6 +19,7 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
+import dev.wayline.core.proto.ClockReadings;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.table.RootCodec;
@@ -87,7 +88,7 @@ public final class BucketBackup {
     servers.checkNoServer();
 
     Format newestFormat = confirmFormat(format);
-    roots.loadClocks();
+    ClockReadings clocks = roots.loadClocks();
     List<SavedPart> parts = new ArrayList<>(saveSharedRoots(newestFormat));
     if (newestFormat.getShardCount() == 0) {
       parts.addAll(saveKeyRoots(newestFormat));
@@ -98,12 +99,14 @@ public final class BucketBackup {
     Parallel.runAll(parts, CONCURRENCY, this::checkUnchanged);
     // A store that has gone back may have lost a recovery, of which its servers' alarm still tells.
     int generation = Math.max(newestFormat.getGeneration(), Generations.confirmAlarm(source) - 1);
-    transfer.replaceClaim(
-        claim,
+    BackupManifest.Builder manifest =
         claim.toBuilder()
             .setFormat(newestFormat.toBuilder().setGeneration(generation))
-            .addAllPartNames(Lists.transform(parts, SavedPart::name))
-            .build());
+            .addAllPartNames(Lists.transform(parts, SavedPart::name));
+    if (newestFormat.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
+      manifest.setClocks(clocks.toBuilder().clearReadings());
+    }
+    transfer.replaceClaim(claim, manifest.build());
   }
 
   private BackupManifest claimTarget(Format format) {

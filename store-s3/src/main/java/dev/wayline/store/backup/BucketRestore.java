@@ -93,7 +93,7 @@ public final class BucketRestore {
     } else {
       horizonMillis = Math.max(horizonMillis, convertLayout(claim.getFormat()));
     }
-    RestoreClock.writeReading(transfer, bucketId);
+    RestoreClock.writeReading(transfer, backup.getClocks(), bucketId);
     // Last, so that a restore that has finished meanwhile has a lower one.
     int generation =
         Generations.checkRange(

@@ -19,8 +19,8 @@ final class RestoreClock {
   }
 
   /** Keeps an existing {@code clocks} object, since a server may have written it. */
-  static void writeReading(Transfer transfer, long bucketId) {
-    ClockReadings.Builder readings = ClockReadings.newBuilder();
+  static void writeReading(Transfer transfer, ClockReadings saved, long bucketId) {
+    ClockReadings.Builder readings = saved.toBuilder();
     readings.addReadingsBuilder().setProcessId(bucketId).setMonotonicMs(0);
     transfer.writeObject(
         ObjectNames.CLOCKS,

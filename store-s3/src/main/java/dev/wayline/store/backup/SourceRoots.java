@@ -32,15 +32,16 @@ final class SourceRoots {
   }
 
   /** Runs before {@link #confirmRoot}. Damaged readings only delay expiries, as for a server. */
-  void loadClocks() {
+  ClockReadings loadClocks() {
     ByteString body =
         store.confirmUnlessDamaged(
             ObjectNames.CLOCKS,
             Envelope.encodeObject(Envelope.Kind.CLOCKS, ClockReadings.getDefaultInstance()));
-    clocks.importReadings(
-        NOW_MILLIS,
+    ClockReadings readings =
         BlockingStore.decodeObject(
-            ObjectNames.CLOCKS, body, Envelope.Kind.CLOCKS, ClockReadings.parser()));
+            ObjectNames.CLOCKS, body, Envelope.Kind.CLOCKS, ClockReadings.parser());
+    clocks.importReadings(NOW_MILLIS, readings);
+    return readings;
   }
 
   /** Marks damaged inline values, and adds the time since the root's last commit to its clock. */

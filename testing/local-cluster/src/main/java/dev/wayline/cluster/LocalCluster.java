@@ -348,11 +348,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Moves the cluster time ahead, which follows a wall clock only after all servers have stopped.
-   * Listings fail meanwhile, because a server would correct its clock by the store's.
+   * The store's clock moves too, because a server would correct its own by it. Release 0.4.0 reads
+   * that from listings, so they fail meanwhile.
    */
   public void restartWithClockOffset(Duration offset) {
     killServers();
-    Faults faults = getStore().getFaults();
+    Faults faults = getStore().getFaults().withClockOffset(offset.toMillis());
     getStore().setFaults(faults.withListingsDisabled(true));
     for (int index = 0; index < getServerCount(); index++) {
       spawnServer(index);

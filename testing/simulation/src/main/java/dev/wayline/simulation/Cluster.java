@@ -262,6 +262,10 @@ final class Cluster {
     wallOriginMillis = PRESENT_WALL_MILLIS;
   }
 
+  long getStoreWallMillis() {
+    return wallOriginMillis + scheduler.getMillis() + store.getFaults().getClockOffsetMillis();
+  }
+
   long getWallOriginMillis() {
     return wallOriginMillis;
   }
@@ -295,7 +299,11 @@ final class Cluster {
   private LocalState createLocalState(String address, Loop loop) {
     return getMaxFeatureLevel(address) < FeatureLevel.RELEASE_0_5
         ? LocalState.NONE
-        : new SimulatedLocalState(getStateDirectory(address), "file" + serverCounters.size(), loop);
+        : new SimulatedLocalState(
+            getStateDirectory(address),
+            "file" + serverCounters.size(),
+            scheduler,
+            ((VirtualLoop) loop).getProcess());
   }
 
   WaylineNode createNode(NodeConfig config, List<Node.LoopResources> resources) {

@@ -26,6 +26,8 @@ import java.util.function.Consumer;
  * have an effect.
  */
 final class ColdRollbackRun {
+  static final long YEAR_MILLIS = 365 * 86_400_000L;
+
   private static final String QUEUE = "queue";
 
   private final VirtualScheduler scheduler;
@@ -46,11 +48,16 @@ final class ColdRollbackRun {
   }
 
   void runScenario() {
-    runScenario(/* hasValidClocks= */ random.drawBoolean(0.7));
+    long offsetMillis = random.drawElement(List.of(0L, 0L, -YEAR_MILLIS, 20 * YEAR_MILLIS));
+    boolean usesClocks = random.drawBoolean(0.7);
+    runScenario(usesClocks, usesClocks ? offsetMillis : 0);
   }
 
-  /** Without valid clocks, numbers repeat as in a partition that outruns the clock. */
-  void runScenario(boolean hasValidClocks) {
+  /**
+   * @param hasValidClocks false makes numbers repeat, as in a partition that outruns the clock
+   * @param wallOffsetMillis the error of all servers' wall clocks between the first two rollbacks
+   */
+  void runScenario(boolean hasValidClocks, long wallOffsetMillis) {
     this.hasValidClocks = hasValidClocks;
     cluster.killAllServers();
     if (hasValidClocks) {
@@ -88,6 +95,9 @@ final class ColdRollbackRun {
       cluster.killAllServers();
       cluster.clearStateDirectories();
       rollBack(snapshotMicros);
+      for (String address : cluster.getScenario().getAddresses()) {
+        cluster.setWallOffsetMillis(address, rollbackCount == 0 ? wallOffsetMillis : 0);
+      }
       operator.restartServers();
     }
   }

@@ -2,7 +2,6 @@ package dev.wayline.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.LocalState;
-import dev.wayline.core.port.Loop;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -13,14 +12,20 @@ final class SimulatedLocalState implements LocalState {
   private final Map<String, ByteString> directory;
   private final Map<String, ByteString> initialRecords;
   private final String fileName;
-  private final Loop loop;
+  private final VirtualScheduler scheduler;
+  private final ServerProcess process;
   private boolean isSaved;
 
-  SimulatedLocalState(Map<String, ByteString> directory, String fileName, Loop loop) {
+  SimulatedLocalState(
+      Map<String, ByteString> directory,
+      String fileName,
+      VirtualScheduler scheduler,
+      ServerProcess process) {
     this.directory = directory;
     this.initialRecords = new TreeMap<>(directory);
     this.fileName = fileName;
-    this.loop = loop;
+    this.scheduler = scheduler;
+    this.process = process;
   }
 
   @Override
@@ -30,8 +35,7 @@ final class SimulatedLocalState implements LocalState {
 
   @Override
   public void saveRecord(ByteString body) {
-    loop.schedule(
-        SYNC_MILLIS,
+    runAfterSync(
         () -> {
           directory.put(fileName, body);
           isSaved = true;
@@ -40,11 +44,20 @@ final class SimulatedLocalState implements LocalState {
 
   @Override
   public void deleteRecord(String name) {
-    loop.schedule(
-        2 * SYNC_MILLIS,
+    runAfterSync(
         () -> {
           if (isSaved) {
             directory.remove(name);
+          }
+        });
+  }
+
+  private void runAfterSync(Runnable change) {
+    scheduler.scheduleMillis(
+        SYNC_MILLIS,
+        () -> {
+          if (process.isAlive()) {
+            change.run();
           }
         });
   }

@@ -42,6 +42,8 @@ final class StoreConnection implements ObjectStore {
   private final VirtualScheduler scheduler;
   private final Cluster cluster;
   private final VirtualLoop loop;
+  private long dateMillis;
+  private long dateMicros;
 
   StoreConnection(VirtualScheduler scheduler, Cluster cluster, VirtualLoop loop) {
     this.scheduler = scheduler;
@@ -118,6 +120,20 @@ final class StoreConnection implements ObjectStore {
     return cluster.getStoreEndpointCount();
   }
 
+  @Override
+  public long getWallMillis() {
+    return dateMillis == 0 ? 0 : dateMillis + (scheduler.getMicros() - dateMicros) / 1000;
+  }
+
+  /** As in a {@code Date} header, the time is truncated to seconds. */
+  private void recordDate() {
+    long newDateMillis = cluster.getStoreWallMillis() / 1000 * 1000;
+    if (newDateMillis != dateMillis) {
+      dateMillis = newDateMillis;
+      dateMicros = scheduler.getMicros();
+    }
+  }
+
   /** A wrong listing omits and repeats objects, and reports any modification time. */
   private Page toPage(StoreReply.Page page) {
     RandomSource random = scheduler.getRandom();
@@ -143,6 +159,9 @@ final class StoreConnection implements ObjectStore {
         reply -> {
           if (!isAnswered.getAndSet(true)) {
             T result = toResult.apply(reply);
+            if (!(result instanceof Failed)) {
+              recordDate();
+            }
             loop.execute(
                 () -> {
                   Supplier<String> description = () -> describeRequest(request, sendMicros);

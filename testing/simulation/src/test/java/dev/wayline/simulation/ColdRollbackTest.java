@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import dev.wayline.core.port.Layout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link ColdRollbackRun} throws if a token, a message ID or a receipt repeats. */
 final class ColdRollbackTest {
@@ -10,13 +11,20 @@ final class ColdRollbackTest {
   @EnumSource
   void noTokenOrMessageIdRepeats(Layout layout) {
     new ColdRollbackRun(Simulations.createSimulation(layout, 3))
-        .runScenario(/* hasValidClocks= */ true);
+        .runScenario(/* hasValidClocks= */ true, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-50, -1, 20, 100})
+  void wrongWallClocksRepeatNoTokenAndUseNoNumbers(int offsetYears) {
+    new ColdRollbackRun(Simulations.createSimulation(Layout.PACKED, 3))
+        .runScenario(/* hasValidClocks= */ true, offsetYears * ColdRollbackRun.YEAR_MILLIS);
   }
 
   @ParameterizedTest
   @EnumSource
   void lostReceiptsAreFencedAlthoughTheirNumbersRepeat(Layout layout) {
     new ColdRollbackRun(Simulations.createSimulation(layout, 3))
-        .runScenario(/* hasValidClocks= */ false);
+        .runScenario(/* hasValidClocks= */ false, 0);
   }
 }

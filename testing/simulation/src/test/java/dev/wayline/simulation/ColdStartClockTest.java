@@ -16,6 +16,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
@@ -83,9 +84,7 @@ final class ColdStartClockTest {
 
     replaceServersWithNewAddress(HOUR_MILLIS);
 
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2 * DELAY_MILLIS))).hasSize(1);
-    long elapsedMillis = script.scheduler.getMillis() - enqueueMillis;
-    expectFailure(() -> assertThat(elapsedMillis).isGreaterThanOrEqualTo(DELAY_MILLIS * 99L / 100));
+    assertDeliveredOnTime();
   }
 
   @ParameterizedTest
@@ -126,7 +125,6 @@ final class ColdStartClockTest {
         .isGreaterThan(script.scheduler.getMillis() + STORE_LAG_MILLIS - 1_000);
   }
 
-  /** No other clock can then tell a wrong wall clock from an hour without servers. */
   @Test
   void restartWithClocksAheadAndNoListingKeepsAnExistingDelay() {
     enqueueDelayedMessage();
@@ -134,8 +132,7 @@ final class ColdStartClockTest {
 
     restartServers(HOUR_MILLIS);
 
-    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(15_000));
-    expectFailure(() -> assertThat(deliveries).isEmpty());
+    assertDeliveredOnTime();
   }
 
   @Test
@@ -203,7 +200,7 @@ final class ColdStartClockTest {
 
     restartServers(0);
 
-    KnownIssue.expectFailure(this::assertDeliveredOnTime);
+    assertDeliveredOnTime();
   }
 
   /** A backup confirms that object by writing it again. */
@@ -217,6 +214,28 @@ final class ColdStartClockTest {
     restartServers(0);
 
     assertDeliveredOnTime();
+  }
+
+  @Test
+  void firstStartAfterARestoreWithClocksSlightlyAheadKeepsAnExistingDelay() {
+    enqueueDelayedMessage();
+
+    restoreBucket(15_000);
+
+    assertDeliveredOnTime();
+  }
+
+  /** No other clock can then tell the wrong ones from an hour without servers. */
+  @Test
+  void restartWithTheStoresClockAheadTooKeepsAnExistingDelay() {
+    enqueueDelayedMessage();
+    script.cluster.killAllServers();
+    script.cluster.getStore().setFaults(Faults.NONE.withClockOffset(HOUR_MILLIS));
+
+    restartServers(HOUR_MILLIS);
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(15_000));
+    expectFailure(() -> assertThat(deliveries).isEmpty());
   }
 
   @Test
@@ -234,9 +253,7 @@ final class ColdStartClockTest {
 
     restoreBucket(HOUR_MILLIS);
 
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(2 * DELAY_MILLIS))).hasSize(1);
-    long elapsedMillis = script.scheduler.getMillis() - enqueueMillis;
-    expectFailure(() -> assertThat(elapsedMillis).isGreaterThanOrEqualTo(DELAY_MILLIS * 99L / 100));
+    assertDeliveredOnTime();
   }
 
   /** The key's root has a later cluster time than the catalog and the store's clock. */

@@ -16,12 +16,16 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,8 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
   private final LoopScheduler scheduler;
   private boolean hasRequestInFlight;
   private int responseCount;
+  private long dateSecond = Long.MIN_VALUE;
+  private String dateText = "";
 
   RequestHandler(
       SocketChannel channel,
@@ -159,10 +165,20 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private String formatDate() {
+    long wallMillis = System.currentTimeMillis() + store.getFaults().getClockOffsetMillis();
+    if (wallMillis / 1000 != dateSecond) {
+      dateSecond = wallMillis / 1000;
+      dateText = DateFormatter.format(Date.from(Instant.ofEpochSecond(dateSecond)));
+    }
+    return dateText;
+  }
+
   private void sendResponse(HttpRequest http, FullHttpResponse response) {
     runOnLoop(
         () -> {
           responseCount++;
+          response.headers().set(HttpHeaderNames.DATE, formatDate());
           options.responseHeaders().forEach(response.headers()::set);
           boolean isLast =
               options.closesConnections()

@@ -43,6 +43,7 @@ public final class Faults implements Cloneable {
   double throttleFraction;
   boolean outage;
   boolean unresponsive;
+  long clockOffsetMillis;
 
   private Faults() {}
 
@@ -88,6 +89,15 @@ public final class Faults implements Cloneable {
    */
   public Faults withHistory(long millis) {
     return copyWith(copy -> copy.historyMillis = millis);
+  }
+
+  /** The {@code Date} header of each response is {@code millis} ahead, or behind if negative. */
+  public Faults withClockOffset(long millis) {
+    return copyWith(copy -> copy.clockOffsetMillis = millis);
+  }
+
+  public long getClockOffsetMillis() {
+    return clockOffsetMillis;
   }
 
   /** Every listing is refused with 403. */

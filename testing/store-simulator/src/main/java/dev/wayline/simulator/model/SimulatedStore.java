@@ -81,7 +81,7 @@ public final class SimulatedStore {
     new Call(caller, request, planRequest(caller, request, scheduler), scheduler, callback).start();
   }
 
-  public synchronized Faults getFaults() {
+  public Faults getFaults() {
     return faults;
   }
 
