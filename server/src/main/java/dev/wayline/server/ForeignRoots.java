@@ -1,10 +1,13 @@
 package dev.wayline.server;
 
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.store.FutureStore;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -12,11 +15,14 @@ import java.util.stream.Stream;
 
 /** Finds roots that a new format would hide, in a bucket that has lost its own. */
 final class ForeignRoots {
+  /** Servers soon write every shard, but a lost endpoint takes some with it. */
+  private static final int MAX_READ_COUNT = 64;
+
   private ForeignRoots() {}
 
   /**
-   * Returns the name of a root that the layout could hide. A failed listing counts as empty,
-   * because a store need not support listings.
+   * Describes a root that the layout could hide. A failed listing counts as empty, because a store
+   * need not support listings.
    *
    * @param shardCount the count that the operator has stated, or 0
    */
@@ -24,6 +30,38 @@ final class ForeignRoots {
     if (store.get(ObjectNames.FORMAT, null).join() instanceof Found) {
       return Optional.empty();
     }
+    return findShardOfOtherCount(store, shardCount)
+        .or(() -> findListedRoot(store, isPacked, shardCount));
+  }
+
+  /** A higher count would move most keys to shards that do not exist. */
+  private static Optional<String> findShardOfOtherCount(FutureStore store, int shardCount) {
+    for (int index = 0; index < Math.clamp(shardCount, 1, MAX_READ_COUNT); index++) {
+      String name = ObjectNames.getRootName(RootId.forShard(index));
+      int storedCount = readShardCount(store, name);
+      if (storedCount > 0) {
+        return storedCount == shardCount
+            ? Optional.empty()
+            : Optional.of("%s, one of %d shards".formatted(name, storedCount));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns 0 for a root that is missing, damaged, or from before feature level 4. */
+  private static int readShardCount(FutureStore store, String name) {
+    try {
+      return store.get(name, null).join() instanceof Found found
+          ? Envelope.decodeObject(found.body(), Envelope.Kind.ROOT, RootVersion.parser())
+              .getShardCount()
+          : 0;
+    } catch (CorruptObjectException e) {
+      return 0;
+    }
+  }
+
+  private static Optional<String> findListedRoot(
+      FutureStore store, boolean isPacked, int shardCount) {
     var listings =
         IntStream.range(0, ObjectNames.PREFIX_COUNT)
             .mapToObj(Integer::toHexString)

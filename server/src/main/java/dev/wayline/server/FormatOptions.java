@@ -67,7 +67,8 @@ final class FormatOptions {
         layout == Layout.PACKED
             ? requireNonNullElse(shardCount, NodeConfig.DEFAULT_SHARD_COUNT)
             : 0;
-    // A root does not record its bucket's shard count, so the default count accepts no shard.
+    // A root from before feature level 4 lacks its bucket's shard count, so the default count
+    // accepts no shard.
     int statedShardCount = shardCount == null ? 0 : newShardCount;
     String rootName =
         ForeignRoots.findRoot(

@@ -83,7 +83,6 @@ public final class RecoverCommand extends BucketCommand {
       if (store.getEndpointCount() > 1) {
         // Endpoints lose their writes independently, and a root's objects are on all of them.
         check.checkRoots();
-        KeyIndexReset.resetIndex(futureStore, closedFormat);
       } else if (!check.tryCheckRoots()) {
         errorOutput.println(
             "wayline: the check for lost objects is incomplete, because requests fail or listings lag");
@@ -92,6 +91,14 @@ public final class RecoverCommand extends BucketCommand {
         errorOutput.println(
             "wayline: the check for lost objects skipped " + name + ", because requests fail");
       }
+      KeyIndexReset.resetIndex(
+          futureStore,
+          closedFormat,
+          name ->
+              errorOutput.println(
+                  "wayline: key listings may omit the keys that "
+                      + name
+                      + " has lost, because its requests fail"));
     } catch (BackupException e) {
       throw new UnusableBucketException(requireNonNull(e.getMessage()));
     }

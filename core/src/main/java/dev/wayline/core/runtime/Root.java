@@ -17,6 +17,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Compactor;
 import dev.wayline.core.table.ContentLoader;
@@ -333,6 +334,10 @@ public final class Root {
     RootContent.NextVersion next = content.buildNextVersion(getClockMillis());
     clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
     moveHorizon.stampVersion(next.version(), getTable().getExpiries().getNextMillis());
+    if (getId().kind() == RootRef.Kind.SHARD
+        && getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      next.version().setShardCount(getFormat().getShardCount());
+    }
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()
         .forEach(object -> waiters.actions.add(() -> getStager().deleteObject(object)));

@@ -51,7 +51,7 @@ final class BlockingStore {
   /** The damaged bytes are written back, so damage in transit must be ruled out first. */
   private static final int MIN_SALVAGED_READ_COUNT = 10;
 
-  private static final int MAX_LIST_PROBE_COUNT = 12;
+  private static final int MAX_PROBE_COUNT = 12;
   private static final int MAX_BACKOFF_MILLIS = 2000;
 
   private final FutureStore store;
@@ -98,6 +98,17 @@ final class BlockingStore {
    */
   @Nullable Found findObject(String name) {
     return findObject(name, HashMultiset.create());
+  }
+
+  /** As {@link #findObject}, but repeats a 404 for a few seconds, since nothing can prove it. */
+  @Nullable Found findObjectWithRetries(String name) {
+    Retries retries = new Retries(name);
+    Found found = findObject(name);
+    for (int count = 1; found == null && count < MAX_PROBE_COUNT; count++) {
+      retries.awaitRetry(new NotFound());
+      found = findObject(name);
+    }
+    return found;
   }
 
   /** {@code damagedChecksums} counts the damaged bodies across the attempts of one update. */
@@ -188,7 +199,7 @@ final class BlockingStore {
   /** Returns false within seconds if the store refuses to list {@code prefix}. */
   boolean canListObjects(String prefix) {
     Retries retries = new Retries(prefix);
-    for (int count = 0; count < MAX_LIST_PROBE_COUNT; count++) {
+    for (int count = 0; count < MAX_PROBE_COUNT; count++) {
       var result = sendRequest(() -> store.list(prefix, null));
       if (result instanceof Page) {
         return true;

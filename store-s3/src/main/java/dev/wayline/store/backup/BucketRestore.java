@@ -39,18 +39,32 @@ public final class BucketRestore {
       FutureStore source, FutureStore target, Progress progress, InstantSource wallClock) {
     this.wallClock = wallClock;
     this.transfer = new Transfer(source, target, progress);
-    String refusal = "The source holds no complete backup";
-    Found found = transfer.source.findObject(ObjectNames.FORMAT);
-    if (found == null) {
-      throw new BackupException(refusal);
-    }
-    this.backup = Transfer.decodeManifest(found.body(), refusal);
-    if (backup.getPartNamesCount() == 0) {
-      throw new BackupException(refusal + "; repeat `wayline backup` to resume it");
-    }
+    this.backup = readManifest(transfer.source);
     if (backup.getFormat().getFeatureLevel() > FeatureLevel.LATEST) {
       throw new BackupException("The backup needs a newer release than this one");
     }
+  }
+
+  /** A stale read shows no manifest, or that of the unfinished backup. */
+  private static BackupManifest readManifest(BlockingStore source) {
+    String refusal = "The source holds no complete backup";
+    Found found = source.findObjectWithRetries(ObjectNames.FORMAT);
+    if (found == null) {
+      throw new BackupException(refusal + "; if one has just finished, repeat the command");
+    }
+    BackupManifest manifest = Transfer.decodeManifest(found.body(), refusal);
+    if (manifest.getPartNamesCount() == 0) {
+      try {
+        ByteString newest = source.replaceObject(ObjectNames.FORMAT, stored -> stored);
+        manifest = Transfer.decodeManifest(newest, refusal);
+      } catch (BackupException e) {
+        throw new BackupException(refusal + ", or its reads are stale. " + e.getMessage());
+      }
+    }
+    if (manifest.getPartNamesCount() == 0) {
+      throw new BackupException(refusal + "; repeat `wayline backup` to resume it");
+    }
+    return manifest;
   }
 
   public Format getOriginalFormat() {

@@ -16,34 +16,40 @@ import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.StoredRows;
 import dev.wayline.store.FutureStore;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Makes the servers of a closed {@code objects} bucket scan for its keys, as after an upgrade. A
- * key's root can survive the loss of the endpoint that had its name.
+ * key's root can survive a loss or a rollback of the index root that had its name.
  */
 public final class KeyIndexReset {
   private KeyIndexReset() {}
 
-  /** Does nothing if the bucket has no index roots. */
-  public static void resetIndex(FutureStore futureStore, Format format) {
+  /** {@code onSkipped} receives each index root whose requests fail, on any thread. */
+  public static void resetIndex(
+      FutureStore futureStore, Format format, Consumer<String> onSkipped) {
     if (format.getShardCount() > 0 || !OldFormats.hasKeyIndex(format)) {
       return;
     }
     BlockingStore store = new BlockingStore(futureStore);
     Parallel.runAll(
-        NameRows.listRoots(format), NameRows.INDEX_ROOT_COUNT, root -> resetScan(store, root));
+        NameRows.listRoots(format),
+        NameRows.INDEX_ROOT_COUNT,
+        root -> resetScan(store, root, onSkipped));
     var _ = store.replaceObject(ObjectNames.FORMAT, KeyIndexReset::markIndexIncomplete);
   }
 
-  private static void resetScan(BlockingStore store, RootId root) {
+  private static void resetScan(BlockingStore store, RootId root, Consumer<String> onSkipped) {
     String name = ObjectNames.getRootName(root);
     try {
       var _ =
           store.updateObject(
               name, body -> body == null ? RootCodec.EMPTY_ROOT : clearProgress(name, body));
     } catch (BackupException e) {
-      // Servers report a damaged root themselves, so it does not prevent a recovery.
-      if (!e.isDamage()) {
+      // Servers report such a root themselves, so it does not prevent a recovery.
+      if (e.isStoreFailure) {
+        onSkipped.accept(name);
+      } else if (!e.isDamage()) {
         throw e;
       }
     }

@@ -1,11 +1,13 @@
 package dev.wayline.store.backup;
 
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RetentionTotals;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.table.RootCodec;
@@ -70,6 +72,9 @@ final class NewRoot {
     RootVersion.Builder version =
         table.buildVersion(id).setSequence(sequence + 1).setFeatureLevel(format.getFeatureLevel());
     horizon.stampVersion(version);
+    if (id.kind() == RootRef.Kind.SHARD && format.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
+      version.setShardCount(format.getShardCount());
+    }
     if (id.isSingleKey()) {
       RestoreClock.stampVersion(version, format.getBucketId());
     }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.cluster.LocalCluster;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Faults;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,7 +24,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** {@code wayline init}, and servers on buckets that it has not prepared for them. */
 @Execution(ExecutionMode.CONCURRENT)
 final class InitTest {
-  @AutoClose private final LocalCluster store = LocalCluster.newBuilder().setServerCount(0).start();
+  @AutoClose private LocalCluster store = LocalCluster.newBuilder().setServerCount(0).start();
   @AutoClose private Shell shell;
 
   @BeforeEach
@@ -61,6 +64,21 @@ final class InitTest {
   }
 
   @Test
+  void formatWithMoreShardsThanTheLostOneIsNotCreated() throws Exception {
+    store.close();
+    store = LocalCluster.newBuilder().setLayout(Layout.PACKED).setServerCount(1).start();
+    shell.setVariable("WAYLINE_STORE_ENDPOINT", store.getStoreAccess().endpoints().getFirst());
+    shell.runScript("wayline lease acquire key --endpoints " + store.getEndpoint(0));
+    store.killServers();
+    sendRequest("format", HttpRequest.Builder::DELETE);
+    store.getStore().setFaults(Faults.NONE.withListingsDisabled(true));
+
+    shell.assertFailure("wayline init --layout packed --shards 128", 1, "one of 64 shards");
+
+    assertThat(shell.runScript("wayline init --layout packed --shards 64")).endsWith("64 shards");
+  }
+
+  @Test
   void packedFormatThatWouldHidePartitionsIsNotCreated() throws Exception {
     String rootName = "0/queue/" + "0".repeat(32) + ".0";
     writeObject(rootName);
@@ -72,6 +90,11 @@ final class InitTest {
   }
 
   private void writeObject(String name) throws Exception {
+    sendRequest(name, request -> request.PUT(BodyPublishers.ofString("root")));
+  }
+
+  private void sendRequest(String name, UnaryOperator<HttpRequest.Builder> setMethod)
+      throws Exception {
     String prefixUrl =
         store
             .getStoreAccess()
@@ -79,8 +102,8 @@ final class InitTest {
             .replace("s3:/", store.getStoreAccess().endpoints().getFirst().toString());
     URI uri = URI.create(prefixUrl + "/" + name).normalize();
     try (HttpClient client = HttpClient.newHttpClient()) {
-      var request = HttpRequest.newBuilder(uri).PUT(BodyPublishers.ofString("root")).build();
-      assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+      var request = setMethod.apply(HttpRequest.newBuilder(uri)).build();
+      assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isIn(200, 204);
     }
   }
 

@@ -110,6 +110,18 @@ final class RollbackTest {
     waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
   }
 
+  /** An index root may have gone back alone, and would then omit keys. */
+  @Test
+  void keyListingIsIncompleteAfterARecovery() throws Exception {
+    acquireToken();
+    cluster.killServers();
+    shell.runScript("wayline recover --workers-stopped");
+    cluster.startServers();
+
+    shell.runScript(
+        "curl -sS --fail-with-body " + cluster.getEndpoint(0) + "/v1/keys | jq -e .incomplete");
+  }
+
   @Test
   void recoveryStopsAServerThatStillRuns() throws Exception {
     assertThat(shell.runScript("wayline recover --workers-stopped --min-generation 7"))

@@ -12,6 +12,7 @@ import dev.wayline.store.backup.KeyIndexReset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 final class KeyIndexResetTest {
@@ -30,7 +31,8 @@ final class KeyIndexResetTest {
       for (int index = lostParity; index < 8; index += 2) {
         stopped.bucket.objects.remove(ObjectNames.getRootName(RootId.forIndex(index)));
       }
-      KeyIndexReset.resetIndex(stopped.bucket.toFutureStore(), stopped.getFormat());
+      KeyIndexReset.resetIndex(
+          stopped.bucket.toFutureStore(), stopped.getFormat(), Assertions::fail);
       script.cluster.replaceBucket(stopped.getFormat(), stopped.bucket.objects);
       script.cluster.startAllServers();
       script.scheduler.runForMillis(10_000);
@@ -44,6 +46,20 @@ final class KeyIndexResetTest {
       assertThat(listing.getIncomplete()).isFalse();
       assertThat(wasIncomplete).isTrue();
     }
+  }
+
+  @Test
+  void indexRootWhoseWritesFailIsReportedAndSkipped() {
+    StoppedBucket stopped = StoppedBucket.stopServers(new ScriptedCluster(Layout.OBJECTS));
+    String failingName = ObjectNames.getRootName(RootId.forIndex(3));
+    stopped.bucket.writeFilter = name -> !name.equals(failingName);
+    List<String> skippedNames = new ArrayList<>();
+
+    KeyIndexReset.resetIndex(
+        stopped.bucket.toFutureStore(), stopped.getFormat(), skippedNames::add);
+
+    assertThat(skippedNames).containsExactly(failingName);
+    assertThat(stopped.getFormat().getHasCompleteKeyIndex()).isFalse();
   }
 
   private static ListKeysResponse listKeys(ScriptedCluster script) {

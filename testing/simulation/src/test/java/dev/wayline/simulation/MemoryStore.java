@@ -9,10 +9,12 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.store.FutureStore;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -29,6 +31,9 @@ final class MemoryStore implements ObjectStore {
 
   /** Runs for each name that a listing would have, and omits it by returning false. */
   Predicate<String> listingFilter = _ -> true;
+
+  /** The bodies that the next reads of {@code format} return; an empty one stands for a 404. */
+  final Queue<ByteString> staleFormats = new ArrayDeque<>();
 
   private final Multiset<String> readCounts = HashMultiset.create();
   private final Multiset<String> writeCounts = HashMultiset.create();
@@ -48,8 +53,11 @@ final class MemoryStore implements ObjectStore {
         name.equals(ObjectNames.FORMAT) || (name.contains("/data/") && name.hashCode() % 8 != 0)
             ? -1
             : readCounts.add(name, 1) % 8;
-    ByteString body = (readIndex == 0 ? staleObjects : objects).get(name);
-    if (body == null) {
+    ByteString body =
+        name.equals(ObjectNames.FORMAT) && !staleFormats.isEmpty()
+            ? staleFormats.remove()
+            : (readIndex == 0 ? staleObjects : objects).get(name);
+    if (body == null || (body.isEmpty() && name.equals(ObjectNames.FORMAT))) {
       callback.accept(new NotFound());
       return;
     }

@@ -8,8 +8,10 @@ import dev.wayline.api.v1.AcquireResponse;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -36,7 +38,11 @@ final class ReplayedValidityTest {
     script.cluster.restrictClientsTo(grantingAddress);
     long grantMillis = script.scheduler.getMillis();
     assertThat(script.sendUnrecorded(request).getAcquire().getToken()).isEqualTo(1);
+    // A background load of the key's shard would start the lagging server's count early.
+    String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
+    dropReads(script, laggingAddress, name -> hasClockReading(name) || name.equals(rootName));
     script.scheduler.runForMillis(REPLAY_DELAY_MILLIS);
+    dropReads(script, laggingAddress, ReplayedValidityTest::hasClockReading);
 
     script.cluster.restrictClientsTo(laggingAddress);
     long replayMillis = script.scheduler.getMillis();
@@ -75,14 +81,19 @@ final class ReplayedValidityTest {
         script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
       }
     }
-    script.cluster.setStoreRequestFilter(
-        (caller, request) ->
-            !caller.getAddress().equals(laggingAddress)
-                || request.isWrite()
-                || request.names().stream().noneMatch(ReplayedValidityTest::hasClockReading));
+    dropReads(script, laggingAddress, ReplayedValidityTest::hasClockReading);
     script.cluster.getProcess(grantingAddress).kill();
     script.cluster.startServer(grantingAddress);
     script.scheduler.runForMillis(30_000);
+  }
+
+  private static void dropReads(
+      ScriptedCluster script, String address, Predicate<String> isDropped) {
+    script.cluster.setStoreRequestFilter(
+        (caller, request) ->
+            !caller.getAddress().equals(address)
+                || request.isWrite()
+                || request.names().stream().noneMatch(isDropped));
   }
 
   private static boolean hasClockReading(String objectName) {

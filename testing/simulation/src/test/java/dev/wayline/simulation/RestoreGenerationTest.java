@@ -11,6 +11,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Alarm;
+import dev.wayline.core.proto.BackupManifest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -55,6 +56,16 @@ final class RestoreGenerationTest {
 
     assertThat(restoreAgain(3)).isEqualTo(3);
     assertThatThrownBy(() -> restoreAgain(0)).hasMessageContaining("--min-generation");
+  }
+
+  @Test
+  void staleReadsOfTheManifestDoNotHideACompleteBackup() {
+    stopped.backUp();
+    BackupManifest unfinished = BackupManifest.newBuilder().setFormat(stopped.getFormat()).build();
+    ByteString body = Envelope.encodeObject(Envelope.Kind.BACKUP, unfinished);
+    stopped.backup.staleFormats.addAll(List.of(ByteString.EMPTY, ByteString.EMPTY, body, body));
+
+    assertThat(stopped.restore(0).getGeneration()).isPositive();
   }
 
   @Test
