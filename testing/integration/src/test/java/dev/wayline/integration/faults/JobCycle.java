@@ -28,8 +28,10 @@ final class JobCycle {
     client.runRequest(createEnqueue(JOBS, key));
     Delivery job = client.receiveMessage(JOBS, LONG_TTL_MILLIS);
     assertThat(job.getBody().toStringUtf8()).isEqualTo(key);
+    long previousToken = client.readToken(key);
+    assertThat(previousToken == 0).as("whether the key is new").isEqualTo(number == 1);
     long token = client.acquireToken(key);
-    assertThat(token).isEqualTo(number);
+    assertThat(token).isGreaterThan(previousToken);
     if (number == 1) {
       client.assertRefused(createGetState(key), FailureCode.NOT_FOUND);
     } else {
