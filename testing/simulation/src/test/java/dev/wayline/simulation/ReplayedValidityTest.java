@@ -38,11 +38,11 @@ final class ReplayedValidityTest {
     script.cluster.restrictClientsTo(grantingAddress);
     long grantMillis = script.scheduler.getMillis();
     assertThat(script.sendUnrecorded(request).getAcquire().getToken()).isEqualTo(1);
-    // A background load of the key's shard would start the lagging server's count early.
+    // The periodic scan of the key's shard would store the granting server's clock.
     String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
-    dropReads(script, laggingAddress, name -> hasClockReading(name) || name.equals(rootName));
+    dropRequests(script, laggingAddress, rootName::equals);
     script.scheduler.runForMillis(REPLAY_DELAY_MILLIS);
-    dropReads(script, laggingAddress, ReplayedValidityTest::hasClockReading);
+    dropRequests(script, laggingAddress, _ -> false);
 
     script.cluster.restrictClientsTo(laggingAddress);
     long replayMillis = script.scheduler.getMillis();
@@ -81,19 +81,21 @@ final class ReplayedValidityTest {
         script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
       }
     }
-    dropReads(script, laggingAddress, ReplayedValidityTest::hasClockReading);
+    dropRequests(script, laggingAddress, _ -> false);
     script.cluster.getProcess(grantingAddress).kill();
     script.cluster.startServer(grantingAddress);
     script.scheduler.runForMillis(30_000);
   }
 
-  private static void dropReads(
-      ScriptedCluster script, String address, Predicate<String> isDropped) {
+  /** Drops the lagging server's reads of clock readings, and the selected writes of any server. */
+  private static void dropRequests(
+      ScriptedCluster script, String laggingAddress, Predicate<String> isWriteDropped) {
     script.cluster.setStoreRequestFilter(
         (caller, request) ->
-            !caller.getAddress().equals(address)
-                || request.isWrite()
-                || request.names().stream().noneMatch(isDropped));
+            request.isWrite()
+                ? request.names().stream().noneMatch(isWriteDropped)
+                : !caller.getAddress().equals(laggingAddress)
+                    || request.names().stream().noneMatch(ReplayedValidityTest::hasClockReading));
   }
 
   private static boolean hasClockReading(String objectName) {
