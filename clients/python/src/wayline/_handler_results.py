@@ -37,41 +37,35 @@ class DeferredWorkError(TypeError):
 
 
 def check_finished(result: object) -> None:
-    if _is_deferred_work(result):
-        if inspect.iscoroutine(result):
-            result.close()
-        raise DeferredWorkError(f"returned {result!r}")
-
-
-def create_completion(result: object) -> Completion:
-    return (
-        result
-        if isinstance(result, Completion)
-        else Completion(follow_ups=_list_follow_ups(result))
-    )
-
-
-def _list_follow_ups(result: object) -> list[FollowUp]:
-    """Refuses any other value, because it may be a state or follow-ups that would be dropped."""
-    match result:
-        case None:
-            return []
-        case FollowUp():
-            return [result]
-    members = _list_members(result, ignores_failure=False)
-    if members is None or isinstance(result, dict):
-        raise TypeError(
-            f"handler returned {type(result).__name__} {reprlib.repr(result)}; expected None, a"
-            " Completion, a FollowUp or a list of FollowUp"
-        )
-    return [follow_up for member in members for follow_up in _list_follow_ups(member)]
-
-
-def _is_deferred_work(result: object) -> bool:
-    """Returns whether `result` has work that has not ended. Raises the error of a failed future.
+    """Raises `DeferredWorkError` for work that has not ended, and the error of a failed future.
 
     A dict, set or deque is usually a report, so in one only work that is running counts.
     """
+    for value, is_in_report in _iterate_leaves(result):
+        if _is_running(value) or (not is_in_report and _is_unstarted(value)):
+            if inspect.iscoroutine(result):
+                result.close()
+            raise DeferredWorkError(f"returned {result!r}")
+
+
+def create_completion(result: object) -> Completion:
+    """Raises `TypeError` if `result` may hold a follow-up or completion that would be dropped."""
+    if isinstance(result, Completion):
+        return result
+    members = result if isinstance(result, list | tuple) else [result]
+    if all(isinstance(member, FollowUp) for member in members):
+        return Completion(follow_ups=members)
+    for value, _ in _iterate_leaves(result):
+        if isinstance(value, Completion | FollowUp | Iterator) and not isinstance(value, io.IOBase):
+            raise TypeError(
+                f"handler returned {reprlib.repr(result)}, whose {type(value).__name__} would be"
+                " dropped; return a Completion, a FollowUp or a list of only FollowUp"
+            )
+    return Completion()
+
+
+def _iterate_leaves(result: object) -> Iterator[tuple[object, bool]]:
+    """Yields each value that is no container or finished future, and whether it is in a report."""
     remaining = [(result, False)]
     # A container can contain itself. Its reference here keeps its ID from being reused.
     visited: dict[tuple[int, bool], object] = {}
@@ -79,13 +73,12 @@ def _is_deferred_work(result: object) -> bool:
         value, is_in_report = remaining.pop()
         if (id(value), is_in_report) in visited:
             continue
-        if (members := _list_members(value, ignores_failure=is_in_report)) is not None:
+        if (members := _list_members(value, ignores_failure=is_in_report)) is None:
+            yield value, is_in_report
+        else:
             visited[id(value), is_in_report] = value
             is_in_report |= isinstance(value, _REPORT_TYPES)
             remaining.extend((member, is_in_report) for member in members)
-        elif _is_running(value) or (not is_in_report and _is_unstarted(value)):
-            return True
-    return False
 
 
 def _list_members(value: object, *, ignores_failure: bool) -> Iterable[object] | None:
