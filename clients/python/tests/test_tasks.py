@@ -219,9 +219,7 @@ def test_handler_that_returns_unfinished_work_completes_nothing(fake, queue, sta
     assert fake.get_values("nack", "delay_ms") == [0]
 
 
-@pytest.mark.parametrize(
-    "result", [FOLLOW_UPS, tuple(FOLLOW_UPS), FOLLOW_UPS[0], [None, FOLLOW_UPS]]
-)
+@pytest.mark.parametrize("result", [FOLLOW_UPS, tuple(FOLLOW_UPS), FOLLOW_UPS[0]])
 def test_returned_follow_ups_are_enqueued(fake, queue, result):
     stop = threading.Event()
     queue.run_worker(lambda task: stop.set() or result, stop=stop)
@@ -236,10 +234,11 @@ def test_handler_that_has_completed_its_task_can_return_the_version(fake, queue)
     assert not fake.requests["nack"]
 
 
-def return_cyclic_container():
-    result = {"name": "text"}
+def test_handler_can_return_a_cyclic_container(fake, queue):
+    stop, result = threading.Event(), {"name": "text"}
     result["parent"] = [result]
-    return result
+    queue.run_worker(lambda task: stop.set() or result, stop=stop)
+    assert len(fake.requests["complete"]) == 1
 
 
 def return_failed_future():
@@ -255,21 +254,27 @@ def return_closed_shelf():
 
 @pytest.mark.parametrize(
     "create_result",
-    [
-        return_closed_shelf,
-        return_cyclic_container,
-        lambda: {return_failed_future(): 1},
-        lambda: {"format": [str.upper]},
-        lambda: {"follow_ups": FOLLOW_UPS},
-        lambda: [*FOLLOW_UPS, wayline.Completion()],
-        lambda: (b"state", FOLLOW_UPS),
-        lambda: b"state",
-        lambda: False,
-    ],
+    [return_closed_shelf, lambda: {return_failed_future(): 1}, lambda: {"format": [str.upper]}],
 )
-def test_unknown_result_fails_the_attempt_and_keeps_the_worker(fake, queue, create_result):
+def test_mapping_without_running_work_completes_the_task(fake, queue, create_result):
     stop = threading.Event()
     queue.run_worker(lambda task: stop.set() or create_result(), stop=stop)
+    assert len(fake.requests["complete"]) == 1
+
+
+@pytest.mark.parametrize(
+    "result",
+    [
+        {"follow_ups": FOLLOW_UPS},
+        {"follow_ups": iter(FOLLOW_UPS)},
+        [*FOLLOW_UPS, None],
+        [wayline.Completion()],
+        (b"state", FOLLOW_UPS),
+    ],
+)
+def test_result_that_would_drop_follow_ups_fails_the_attempt(fake, queue, result):
+    stop = threading.Event()
+    queue.run_worker(lambda task: stop.set() or result, stop=stop)
     assert not fake.requests["complete"]
     (nack,) = fake.requests["nack"]
     assert nack.fields["error"].startswith("TypeError: handler returned")
@@ -402,7 +407,7 @@ def test_worker_pauses_while_distinct_messages_keep_failing(fake, queue, monkeyp
     deliveries = [{"messages": [{**DELIVERY, "message_id": name}]} for name in message_ids]
     fake.set_replies("dequeue", *deliveries, create_failure("UNAUTHENTICATED"))
     with pytest.raises(wayline.AccessDeniedError):
-        queue.run_worker(lambda task: None if task.message_id == "succeeds" else sys.exit())
+        queue.run_worker(lambda task: task.message_id == "succeeds" or sys.exit())
     for pause, limit in zip(pauses, [0.5, 1, 2, 4, 8, 16, 32, 32, 32], strict=True):
         assert limit / 2 <= pause <= limit
 

@@ -1,13 +1,14 @@
 # A Python worker dropped the follow-ups that a handler returned
 
 - Date: 2027-01-10
-- Summary: Returned follow-ups are enqueued, and a result that the worker cannot commit fails the attempt with a `TypeError`.
+- Summary: Returned follow-ups are enqueued, and another result that may hold one fails the attempt with a `TypeError`.
 
-A model found it as a tester. `return [FollowUp(...)]` completed the task, because any result other than a `Completion` meant an empty one. So did `return b"state"` and `return state, follow_ups`.
+A model found it as a tester. `return [FollowUp(...)]` completed the task, because any result other than a `Completion` meant an empty one. So did `return state, follow_ups`.
 
-Enqueuing lists of follow-ups alone would leave those other mistakes silent, so unknown results now fail. The cost is that a handler which returns a report, such as a row count, must stop doing so. The attempt fails but the worker goes on, because only some messages may have such a result.
+A follow-up, or a list or tuple of only follow-ups, is now enqueued. Any other collection that holds a follow-up, a completion or an iterator fails the attempt. The worker goes on, because only some messages may have such a result.
 
-My first version accepted only flat lists. An existing test showed that this fails a handler that ends with `return await asyncio.wait(...)`, whose finished futures hold nothing. Collections and finished futures of `None` or follow-ups are now flattened.
+**Rejected: refuse every unknown result** (867c85f3 has it). That also catches `return b"state"`. But 0.4.0 documents that any other result completes, so a handler that ends with `return row_count` would have repeated its work without end. The tests that it changed are restored.
+
 The result is ignored if the handler has ended its task, so `lambda task: task.complete(state)` still works.
 
-Tests: `test_returned_follow_ups_are_enqueued`, `test_unknown_result_fails_the_attempt_and_keeps_the_worker`.
+Tests: `test_returned_follow_ups_are_enqueued`, `test_result_that_would_drop_follow_ups_fails_the_attempt`.

@@ -53,8 +53,9 @@ def create_completion(result: object) -> Completion:
     if isinstance(result, Completion):
         return result
     members = result if isinstance(result, list | tuple) else [result]
-    if all(isinstance(member, FollowUp) for member in members):
-        return Completion(follow_ups=members)
+    follow_ups = [member for member in members if isinstance(member, FollowUp)]
+    if len(follow_ups) == len(members):
+        return Completion(follow_ups=follow_ups)
     for value, _ in _iterate_leaves(result):
         if isinstance(value, Completion | FollowUp | Iterator) and not isinstance(value, io.IOBase):
             raise TypeError(

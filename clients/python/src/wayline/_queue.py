@@ -177,10 +177,11 @@ class Queue:
     ) -> None:
         """Calls `handler` for each task until `stop` is set, also after outages.
 
-        A task is completed when `handler` returns, unless `handler` has ended the task. It may
-        return None, a `Completion`, a `FollowUp` or a list of them. If it raises or returns another
-        value, the error is logged and the task returns to the queue with a backoff. If it returns
-        unfinished work, such as a coroutine, the task returns and this method raises `TypeError`.
+        A task is completed when `handler` returns, unless `handler` has ended the task. A returned
+        `Completion`, `FollowUp` or list of `FollowUp` is committed. If `handler` raises, or returns
+        those inside another value, the error is logged and the task returns to the queue with a
+        backoff. If it returns unfinished work, such as a coroutine, the task returns to the queue
+        and this method raises `TypeError`.
 
         A `concurrency` above 1 runs that many handlers on threads. A handler that runs for
         `task_timeout` seconds, not counting suspensions, is interrupted and its attempt fails.
