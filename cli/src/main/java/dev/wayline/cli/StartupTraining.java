@@ -58,6 +58,10 @@ class StartupTraining extends WaylineGrpc.WaylineImplBase {
               new PrintWriter(System.err, /* autoFlush= */ true, UTF_8),
               (command + " --endpoints 127.0.0.1:" + server.getPort()).split(" ", -1));
     }
+    // Its status does not count, because it needs Linux.
+    PrintWriter discarded = new PrintWriter(Writer.nullWriter());
+    String endpoints = "--endpoints=127.0.0.1:" + server.getPort();
+    Main.runCommand(discarded, discarded, "lease", "run", endpoints, "key", "true");
     System.exit(status);
   }
 

@@ -1,6 +1,7 @@
 package dev.wayline.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -147,6 +149,23 @@ class TlsTest {
   }
 
   @Test
+  void filesMayHaveAByteOrderMarkCrlfAndTrailingSpaces() throws Exception {
+    X509Bundle bundle = issueCertificate(AUTHORITY);
+    File certificate = saveAsAnEditorMight("cert", bundle.getCertificatePEM());
+    File key = saveAsAnEditorMight("key", bundle.getPrivateKeyPEM());
+    File authority = saveAsAnEditorMight("ca", AUTHORITY.getCertificatePEM());
+
+    assertThatCode(() -> new Tls(certificate, key, authority, true, null))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> new Tls(key, certificate, authority, true, null))
+        .hasMessage(key + " has no valid certificate");
+    assertThatThrownBy(() -> new Tls(certificate, authority, null, false, null))
+        .hasMessage(authority + " has no valid private key");
+    assertThatThrownBy(() -> new Tls(certificate, key, key, false, null))
+        .hasMessage(key + " has no valid certificate");
+  }
+
+  @Test
   void keyOfAnotherCertificateIsRefused() throws Exception {
     File certificate =
         Files.writeString(directory.resolve("cert"), AUTHORITY.getCertificatePEM()).toFile();
@@ -173,6 +192,11 @@ class TlsTest {
       TestServer.waitUntil(() -> isAccepted(security, "newer"));
       assertThat(isAccepted(security, "old")).isFalse();
     }
+  }
+
+  private File saveAsAnEditorMight(String name, String text) throws IOException {
+    String saved = text.lines().collect(Collectors.joining(" \r\n", "\uFEFF", " \r\n"));
+    return Files.writeString(directory.resolve(name), saved).toFile();
   }
 
   private static boolean isAccepted(SecurityConfig security, String tokenSuffix) {

@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.CredentialFiles;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.CredentialFiles;
 import dev.wayline.api.Limits;
 import dev.wayline.api.ReloadingValue;
 import io.grpc.ChannelCredentials;

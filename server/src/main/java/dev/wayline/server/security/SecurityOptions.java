@@ -138,7 +138,7 @@ public final class SecurityOptions {
     try {
       return new Tls(certificateFile, keyFile, authorityFile, requiresClientCertificate, peerName);
     } catch (IOException | IllegalArgumentException exception) {
-      // The TLS library reports a missing file or another encoding as an invalid certificate.
+      // These errors also name the flag.
       var _ = readFile("--tls-cert", certificateFile);
       var _ = readFile("--tls-key", keyFile);
       if (authorityFile != null) {

@@ -3,6 +3,7 @@ package dev.wayline.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import dev.wayline.api.CredentialFiles;
 import dev.wayline.api.ReloadingValue;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -20,7 +22,6 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,10 +70,29 @@ public final class Tls {
       File keyFile,
       @Nullable File authorityFile,
       boolean requestsClientCertificate)
-      throws SSLException {
+      throws IOException {
+    SslContextBuilder serverBuilder;
+    SslContextBuilder peerBuilder = SslContextBuilder.forClient();
+    try {
+      serverBuilder = SslContextBuilder.forServer(readPem(certificateFile), readPem(keyFile));
+      peerBuilder.keyManager(readPem(certificateFile), readPem(keyFile));
+    } catch (IllegalArgumentException exception) {
+      throw new IOException(
+          exception.getCause() instanceof CertificateException
+              ? certificateFile + " has no valid certificate"
+              : keyFile + " has no valid private key",
+          exception);
+    }
+    try {
+      if (authorityFile != null) {
+        serverBuilder.trustManager(readPem(authorityFile));
+        peerBuilder.trustManager(readPem(authorityFile));
+      }
+    } catch (IllegalArgumentException exception) {
+      throw new IOException(authorityFile + " has no valid certificate", exception);
+    }
     SslContext server =
-        SslContextBuilder.forServer(certificateFile, keyFile)
-            .trustManager(authorityFile)
+        serverBuilder
             .clientAuth(requestsClientCertificate ? ClientAuth.OPTIONAL : ClientAuth.NONE)
             // HTTP/2 carries only gRPC, whose clients offer nothing else. curl and browsers offer
             // both.
@@ -85,13 +105,12 @@ public final class Tls {
                     ApplicationProtocolNames.HTTP_2))
             .build();
     CertificateCheck.checkContext(server, certificateFile, keyFile);
-    SslContext peer =
-        SslContextBuilder.forClient()
-            .keyManager(certificateFile, keyFile)
-            .trustManager(authorityFile)
-            .endpointIdentificationAlgorithm("HTTPS")
-            .build();
+    SslContext peer = peerBuilder.endpointIdentificationAlgorithm("HTTPS").build();
     return new Contexts(server, peer);
+  }
+
+  private static InputStream readPem(File file) throws IOException {
+    return CredentialFiles.readPem(file.toPath());
   }
 
   public SslHandler createServerHandler(Channel channel) {
