@@ -69,7 +69,7 @@ because a test with two clusters could deadlock.
 | `EnqueueWindowsTest` | Its 256 round trips took over 10 s, so the first call was retried | Send all calls, then receive them |
 | `FailoverTest` | A restart on the same ephemeral port found it in use | Reserve the port, and wait until the old socket has closed |
 | `CapacityTest`, `leases` | The run cancelled a slow call when another was refused, and failed on the unknown outcome | Repeat the call with its request ID |
-| `BenchSmokeTest` | It requires a cycle to finish within the 15 s of the measurement. At a load above 120, a server gets 0.1 cores, and all cycles finish later. | None; only the limit on the load |
+| `BenchSmokeTest` | It requires a cycle to finish within the 15 s of the measurement. At a load above 120, a cold server gets about 0.4 cores, and all cycles finish later. | None but the limit on the load. All 9 cases passed in 210 s at a load near 65. |
 | `OutageScenarioTest`, `CliJobsTest` | One failure each at a load of 275, which were not traced further | None; they passed under the chosen limit |
 
 The audit's failure in that run was not from load: its check of groups lacked the new state `failed`.
