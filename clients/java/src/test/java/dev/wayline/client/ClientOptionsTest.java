@@ -2,6 +2,7 @@ package dev.wayline.client;
 
 import static dev.wayline.api.v1.Request.OperationCase.ACQUIRE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wayline.api.v1.FailureCode;
@@ -154,6 +155,20 @@ final class ClientOptionsTest extends ClientTestBase {
   }
 
   @Test
+  void pemFilesMayHaveTrailingSpaces() throws Exception {
+    Path certificate = directory.resolve("certificate.pem");
+    Path key = directory.resolve("key.pem");
+    writeSelfSignedCertificate(certificate, key);
+    for (Path file : List.of(certificate, key)) {
+      Files.writeString(file, Files.readString(file).replace("\r\n", " \r\n"));
+    }
+    ClientOptions.Builder options =
+        createOptions().setTrustedCertificates(certificate).setClientCertificate(certificate, key);
+
+    assertThatCode(options::build).doesNotThrowAnyException();
+  }
+
+  @Test
   void pageSizeOfZeroIsRefused() {
     WorkQueue queue = createClient().getQueue("queue");
 
@@ -179,11 +194,11 @@ final class ClientOptionsTest extends ClientTestBase {
     writePem(key, "PRIVATE KEY", store.getKey("test", password).getEncoded());
   }
 
-  /** Writes a byte order mark CRLF line ends and trailing spaces, as editors do. */
+  /** Writes a byte order mark and CRLF line ends, as a Windows editor does. */
   private static void writePem(Path file, String type, byte[] der) throws IOException {
     Files.writeString(
         file,
-        "\uFEFF-----BEGIN %s----- \r\n%s \r\n-----END %s-----\r\n"
+        "\uFEFF-----BEGIN %s-----\r\n%s\r\n-----END %s-----\r\n"
             .formatted(type, Base64.getMimeEncoder().encodeToString(der), type));
   }
 }
