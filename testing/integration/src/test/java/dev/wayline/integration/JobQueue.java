@@ -4,6 +4,7 @@ import static dev.wayline.integration.support.Waits.pollUntil;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.client.WaylineClient;
 import dev.wayline.client.WorkQueue;
 import java.io.IOException;
@@ -16,7 +17,10 @@ import java.util.List;
  */
 record JobQueue(WaylineClient client, String name, Path directory) {
   void setMaxAttempts(int maxAttempts) throws InterruptedException {
-    getQueue().updateSettings(settings -> settings.setMaxAttempts(maxAttempts)).getOrThrow();
+    // Not updateSettings, which the previous release lacks.
+    getQueue()
+        .configure(QueueSettings.newBuilder().setMaxAttempts(maxAttempts).build())
+        .getOrThrow();
   }
 
   /** Enqueues step 0 of {@code job}, as a task unless {@code job} starts with "message". */
