@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RecordLog;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RecordPeriod {
+  static final Outcome CONFLICT =
+      Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
+
   private static final long PERIOD_MILLIS = 75_000;
   private static final int LOW_OFFSET = 8;
   private static final int FINGERPRINT_OFFSET = 12;
@@ -109,7 +113,7 @@ final class RecordPeriod {
               || outcome.getOperation() == 0
               || request.getOperation() == 0;
     }
-    return hasConflict ? RequestRecords.CONFLICT : null;
+    return hasConflict ? CONFLICT : null;
   }
 
   OptionalInt findFingerprint(RequestKey request) {

@@ -2,7 +2,6 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RecordLog;
@@ -23,8 +22,7 @@ public final class RequestRecords {
       Limits.DEDUPLICATION_WINDOW_MILLIS + Limits.MAX_WAIT_MILLIS + Limits.ATTEMPT_TIMEOUT_MILLIS;
 
   /** Stands for the record of a different request with the same ID and operation. */
-  public static final Outcome CONFLICT =
-      Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build();
+  public static final Outcome CONFLICT = RecordPeriod.CONFLICT;
 
   private static final int MAX_FLUSHED_BYTES = 16 << 20;
 
