@@ -25,4 +25,6 @@ Those from before feature level 4 last for up to 14 days. Refusing each such dup
 - The group was created at level 4, and so after the ID.
 - Or partition 0, where every enqueue with an ID commits, has added no message to the group.
 
+The first version learned both from the partition's own counts, and so accepted any group that had ended. Seed 1171 of the simulation found that; the reply to a join now has the group's level.
+
 That leaves one case of the bug: a group from before level 4 that has had an enqueue in that partition, and shares an ID with another group. Its duplicate is reported, but accepted. `GroupUpgradeTest` has the other cases.

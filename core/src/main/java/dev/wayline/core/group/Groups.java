@@ -121,7 +121,7 @@ public final class Groups implements StateMachine {
     Command command = call.getCommand();
     GroupMachine machine = machines.get(command.getGroup());
     if (command.hasJoinGroup()) {
-      addMember(call, machine, ended != null);
+      addMember(call, machine, ended);
     } else if (command.hasCreateGroup() && machine == null && ended == null) {
       tallies.joinGroups(
           GroupIds.toMember(command.getGroup()),
@@ -237,7 +237,7 @@ public final class Groups implements StateMachine {
             : Limits.MAX_ACTIVE_GROUP_COUNT);
   }
 
-  private void addMember(Call call, @Nullable GroupMachine machine, boolean isPaged) {
+  private void addMember(Call call, @Nullable GroupMachine machine, @Nullable Group ended) {
     if (!root.getStorage().stateMemory().tryAdmitGrowth(0, root.getLoop().getMonotonicMillis())) {
       call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for groups");
       return;
@@ -246,7 +246,8 @@ public final class Groups implements StateMachine {
         machine != null
             ? machine.addMember(call.getCommand().getJoinGroup())
             : GroupTally.newBuilder()
-                .setPhase(isPaged ? GroupPhase.ENDED : GroupPhase.ABSENT)
+                .setPhase(ended != null ? GroupPhase.ENDED : GroupPhase.ABSENT)
+                .setIsInherited(ended != null && ended.getIsInherited())
                 .build();
     root.confirmReply(call, Reply.newBuilder().setGroupTally(tally).build());
   }

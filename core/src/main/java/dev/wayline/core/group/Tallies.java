@@ -34,6 +34,7 @@ import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -121,10 +122,33 @@ public final class Tallies {
     return tally != null && tally.state.getIsInherited();
   }
 
-  /** Returns whether {@code member} has added a message to {@code group}. */
-  public boolean hasAddedMessages(PartitionRef member, String group) {
-    Tally tally = getTallies(member).get(group);
-    return tally != null && tally.state.getCountsOrBuilder().getAddedCount() > 0;
+  /**
+   * Joins {@code groups}, and reports those that cannot have a message which {@code member} added
+   * below feature level 4: a newer or absent group, or one to which it has added none.
+   */
+  public void findGroupsWithoutOlderMessages(
+      PartitionRef member,
+      Collection<String> groups,
+      Consumer<Set<String>> onFound,
+      Consumer<Failure> onFailure) {
+    Set<String> found = new HashSet<>();
+    Join.<String, GroupTally>runAll(
+        List.copyOf(groups),
+        (group, onDone, onJoinFailure) ->
+            joinGroup(
+                member,
+                group,
+                tally -> {
+                  if (tally.getIsInherited()
+                      || (tally.getPhase() != GroupPhase.ENDED
+                          && tally.getCounts().getAddedCount() == 0)) {
+                    found.add(group);
+                  }
+                  onDone.accept(tally);
+                },
+                onJoinFailure),
+        _ -> onFound.accept(found),
+        onFailure);
   }
 
   /** Returns a copy of the counts of each group of {@code member}. */
@@ -159,12 +183,13 @@ public final class Tallies {
       Collection<String> groups,
       Consumer<Outcome> onJoined,
       Consumer<Failure> onFailure) {
-    Join.<String, GroupPhase>runAll(
+    Join.<String, GroupTally>runAll(
         List.copyOf(groups),
-        (group, onPhase, onJoinFailure) -> joinGroup(member, group, onPhase, onJoinFailure),
-        phases ->
+        (group, onTally, onJoinFailure) -> joinGroup(member, group, onTally, onJoinFailure),
+        joined ->
             onJoined.accept(
-                phases.stream()
+                joined.stream()
+                    .map(GroupTally::getPhase)
                     .map(GroupRules::decideAdmission)
                     .filter(Outcomes::isRefusal)
                     .findFirst()
@@ -254,28 +279,28 @@ public final class Tallies {
   private void joinGroup(
       PartitionRef member,
       String group,
-      Consumer<GroupPhase> onPhase,
+      Consumer<GroupTally> onTally,
       Consumer<Failure> onFailure) {
     GroupTally request = GroupTally.newBuilder().setGroup(group).setMember(member).build();
     boolean wasOpen = openJoins.containsKey(GroupIds.toRowKey(RowKind.GROUP_TALLY, request));
     shareJoin(
         request,
-        phase -> {
+        tally -> {
           if (wasOpen && !hasJoined(member, group)) {
-            shareJoin(request, onPhase, onFailure);
+            shareJoin(request, onTally, onFailure);
           } else {
-            onPhase.accept(phase);
+            onTally.accept(tally);
           }
         },
         onFailure);
   }
 
   private void shareJoin(
-      GroupTally request, Consumer<GroupPhase> onPhase, Consumer<Failure> onFailure) {
+      GroupTally request, Consumer<GroupTally> onTally, Consumer<Failure> onFailure) {
     PartitionRef member = request.getMember();
     String group = request.getGroup();
     if (hasJoined(member, group)) {
-      onPhase.accept(getPhase(member, group));
+      onTally.accept(requireNonNull(getTallies(member).get(group)).state.build());
       return;
     }
     RowKey key = GroupIds.toRowKey(RowKind.GROUP_TALLY, request);
@@ -298,7 +323,11 @@ public final class Tallies {
           if (reply.hasFailure()) {
             onFailure.accept(reply.getFailure());
           } else {
-            onPhase.accept(join.phase);
+            // After a recovery, the member can have counts from before this join.
+            Tally known = getTallies(member).get(group);
+            GroupTally.Builder tally = reply.getGroupTally().toBuilder().setPhase(join.phase);
+            onTally.accept(
+                (known == null ? tally : tally.setCounts(known.state.getCounts())).build());
           }
         });
   }

@@ -1,6 +1,9 @@
 package dev.wayline.core.queue;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.group.TallyEvent;
@@ -99,7 +102,7 @@ final class Enqueuer {
       return;
     }
     if (enqueue.getUniqueIdsCount() > 0) {
-      appendUniqueMessages(call, Set.of());
+      appendUniqueMessages(call, null);
       return;
     }
     if (tryStartJoin(call, enqueue.getRunsList()) || tryClaimWhileStaging(call)) {
@@ -126,31 +129,41 @@ final class Enqueuer {
   /**
    * The messages are stored inline, because no other enqueue may run between lookup and commit.
    *
-   * @param askedGroups the groups whose joins have ended, with a tally unless the group has ended
+   * @param excludedGroups null until an ID without a stored group has required them
    */
-  private void appendUniqueMessages(Call call, Set<String> askedGroups) {
+  private void appendUniqueMessages(Call call, @Nullable Set<String> excludedGroups) {
     UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
+    Consumer<Failure> onFailure =
+        failure -> {
+          waitingCallCount--;
+          call.sendFailure(failure);
+        };
     waitingCallCount++;
     ids.selectNewRuns(
         call,
         runs -> {
+          Set<String> groups = ids.listGroupsOfOlderIds();
+          if (excludedGroups == null && !groups.isEmpty()) {
+            partition.groups.findGroupsWithoutOlderMessages(
+                groups,
+                found -> {
+                  waitingCallCount--;
+                  appendUniqueMessages(call, found);
+                },
+                onFailure);
+            return;
+          }
           waitingCallCount--;
-          Set<String> groups = ids.listGroupsToJoin();
-          Outcome conflict = ids.findConflict();
+          Outcome conflict = ids.findConflict(requireNonNullElse(excludedGroups, Set.of()));
           if (conflict != null) {
             applyOnce(call, () -> conflict);
-          } else if (!askedGroups.containsAll(groups) && !partition.groups.hasJoined(groups)) {
-            joinGroups(call, groups, _ -> appendUniqueMessages(call, groups));
           } else if (!partition.mayStore(runs)) {
             enqueueMessages(call);
           } else if (!tryStartJoin(call, runs)) {
             addOnce(call, runs, () -> ids.storeIds(appendRuns(LocatedRun.listInline(runs))));
           }
         },
-        failure -> {
-          waitingCallCount--;
-          call.sendFailure(failure);
-        });
+        onFailure);
   }
 
   boolean hasJoinedGroups(List<NewRun> runs) {
@@ -159,13 +172,9 @@ final class Enqueuer {
 
   /** Joins the groups of {@code runs} and reports whether they are open, or fails {@code call}. */
   void joinGroups(Call call, List<NewRun> runs, Consumer<Outcome> onJoined) {
-    joinGroups(call, GroupAccounting.listGroups(runs), onJoined);
-  }
-
-  private void joinGroups(Call call, Set<String> groups, Consumer<Outcome> onJoined) {
     waitingCallCount++;
     partition.groups.joinGroups(
-        groups,
+        GroupAccounting.listGroups(runs),
         admission -> {
           waitingCallCount--;
           onJoined.accept(admission);

@@ -104,13 +104,10 @@ final class GroupAccounting {
         : followUps;
   }
 
-  /**
-   * Returns whether {@code group} has not ended, and cannot have a message whose unique ID was
-   * stored here without its group: it is newer than such IDs, or has had no enqueue here.
-   */
-  boolean excludesOlderMessages(String group) {
-    return tallies.hasJoined(member.get(), group)
-        && (isInherited(group) || !tallies.hasAddedMessages(member.get(), group));
+  /** See {@link Tallies#findGroupsWithoutOlderMessages}. */
+  void findGroupsWithoutOlderMessages(
+      Set<String> groups, Consumer<Set<String>> onFound, Consumer<Failure> onFailure) {
+    tallies.findGroupsWithoutOlderMessages(member.get(), groups, onFound, onFailure);
   }
 
   /** Counts a task as done, and its follow-ups as added, in one commit. */

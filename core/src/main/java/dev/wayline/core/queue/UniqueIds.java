@@ -63,8 +63,8 @@ final class UniqueIds {
         onFailure);
   }
 
-  /** Returns the groups that {@link #findConflict} needs the partition to have joined. */
-  Set<String> listGroupsToJoin() {
+  /** Returns the groups of the duplicates whose IDs were stored without a group. */
+  Set<String> listGroupsOfOlderIds() {
     Set<String> groups = new LinkedHashSet<>(0);
     for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
       Entry row = retained.findRow(toRowKey(id));
@@ -75,8 +75,12 @@ final class UniqueIds {
     return groups;
   }
 
-  /** Returns a refusal if a duplicate names a group that would not wait for its original. */
-  @Nullable Outcome findConflict() {
+  /**
+   * Returns a refusal if a duplicate names a group that would not wait for its original.
+   *
+   * @param excludedGroups those that cannot have the original of an ID without a stored group
+   */
+  @Nullable Outcome findConflict(Set<String> excludedGroups) {
     Map<Digest, String> firstGroups = new HashMap<>();
     for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
       String group = getGroup(id);
@@ -87,7 +91,7 @@ final class UniqueIds {
       }
       boolean isConflict =
           originalGroup == null
-              ? accounting.excludesOlderMessages(group)
+              ? excludedGroups.contains(group)
               : !group.isEmpty() && !group.equals(originalGroup);
       if (isConflict) {
         Outcome.Builder refusal =

@@ -107,8 +107,10 @@ final class GroupUpgradeTest {
     assertRefusal("old rerun");
     assertRefusal("new rerun");
     assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
-    groups.cancelGroup(GROUP);
+    List.of(GROUP, "new rerun").forEach(groups::cancelGroup);
     script.scheduler.runForMillis(10_000);
+    assertRefusal("new rerun");
+    assertRefusal("absent");
     assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
   }
 
