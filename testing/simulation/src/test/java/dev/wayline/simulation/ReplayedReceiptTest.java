@@ -34,7 +34,8 @@ final class ReplayedReceiptTest {
 
   @Test
   void receiptOfAFormat1RecordHasOnlyTheFieldsOfFormat1() throws Exception {
-    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    // At level 4, the delivery would have a nonce, which none of format 1 has.
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
     script.enqueueMessage("");
     Receipt first = dequeueReceipt(script, "first");
     List<Long> values = List.of(first.getSequence(), 1L);
