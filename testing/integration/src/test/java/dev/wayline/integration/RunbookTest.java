@@ -220,8 +220,8 @@ class RunbookTest {
         "wayline queue messages imports --json | jq -c '[.messages[].body | @base64d] | sort'";
 
     String deadLetters = runNextBlock();
-    shell.setVariable("BAD_ID", findGroup("(0-\\d) .*status 7", deadLetters));
-    shell.setVariable("MESSAGE_ID", findGroup("(0-\\d) .*status 8", deadLetters));
+    shell.setVariable("BAD_ID", findGroup("(0-\\d+) .*status 7", deadLetters));
+    shell.setVariable("MESSAGE_ID", findGroup("(0-\\d+) .*status 8", deadLetters));
     runNextBlock();
     assertThat(shell.runScript(listBodies)).isEqualTo("[\"8\"]");
     runNextBlock();
@@ -265,7 +265,7 @@ class RunbookTest {
     runNextBlock();
     assertThat(shell.runScript("wayline state get users/7")).isEqualTo("rebuilt");
     String id =
-        findGroup("(0-\\d) .*DATA_CORRUPTED", shell.runScript("wayline queue messages imports"));
+        findGroup("(0-\\d+) .*DATA_CORRUPTED", shell.runScript("wayline queue messages imports"));
     assertThat(shell.runScript("wayline queue delete-messages imports " + id))
         .contains("message_count: 1");
   }
