@@ -29,7 +29,7 @@ Follow-ups for failure or cancellation cannot name a group: that group would wai
 | Deletion with `skip` | Skipped. A purge has no `skip`: the operator names what the report may lack. |
 | An earlier stage fails or is cancelled | One added and removed message, in the commit that ends its hold. Later stages follow by the same rule. |
 | Dead or damaged message, or follow-ups that were lost in transit | Pending, so the group does not finish |
-| A rollback of one partition | Its added count falls, which nothing else causes. The home stores a reason, and the group fails. |
+| A rollback of one partition | After a recovery, each member reports the added count that it was loaded with. If the home knew a higher one, the group fails. The first version compared only the present count: a model that tested it hid the loss with later enqueues, and found that an idle member never reported. |
 | A rollback that takes the home back too | Not detectable: no object knows of the lost enqueue |
 | A duplicate unique ID | Refused; see `duplicate-in-another-group.md` |
 

@@ -108,7 +108,7 @@ final class GroupMachine {
     }
     loadTally(memberKey, tally);
     root.getTable().putResident(memberKey, Entry.newBuilder().setGroupTally(tally).build());
-    recordFailure(GroupRules.findFailureReason(known, tally));
+    recordFailure(GroupRules.findFailureReason(known, tally, root.getNumberFloor()));
     if (getEntry().getDeadlineMs() < root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS) {
       putGroup(getGroup());
     }
@@ -261,9 +261,19 @@ final class GroupMachine {
                   }
                   if (reply.hasGroupTally()) {
                     recordTally(reply.getGroupTally());
+                  } else {
+                    recordMissingTally(announced);
                   }
                   onDone.run();
                 }));
+  }
+
+  /** A member that has reported counts lacks its tally only after a rollback. */
+  private void recordMissingTally(GroupTally empty) {
+    GroupTally known = talliesByKey.get(GroupIds.toRowKey(RowKind.GROUP_MEMBER, empty));
+    if (known != null && GroupRules.predatesRecovery(known, root.getNumberFloor())) {
+      recordTally(empty.toBuilder().setRevision(root.getNumberFloor()).build());
+    }
   }
 
   private void finishRound(Deque<Call> calls) {

@@ -116,12 +116,24 @@ public final class GroupRules {
 
   /**
    * Returns why the group fails, if the change from {@code known} to {@code tally} shows that. Only
-   * a recovery lowers a member's added count.
+   * a rollback lowers a member's added count, and later additions must not hide that.
    */
-  static String findFailureReason(@Nullable GroupTally known, GroupTally tally) {
-    return known != null && tally.getCounts().getAddedCount() < known.getCounts().getAddedCount()
-        ? LOSS_REASON
-        : tally.getRemovalReason();
+  static String findFailureReason(@Nullable GroupTally known, GroupTally tally, long numberFloor) {
+    if (known == null) {
+      return tally.getRemovalReason();
+    }
+    long addedCount =
+        predatesRecovery(known, numberFloor)
+                && !predatesRecovery(tally, numberFloor)
+                && tally.hasRecoveredAddedCount()
+            ? tally.getRecoveredAddedCount()
+            : tally.getCounts().getAddedCount();
+    return addedCount < known.getCounts().getAddedCount() ? LOSS_REASON : tally.getRemovalReason();
+  }
+
+  /** Returns whether the last change of {@code tally} was before the last recovery. */
+  static boolean predatesRecovery(GroupTally tally, long numberFloor) {
+    return tally.getRevision() > 0 && tally.getRevision() < numberFloor;
   }
 
   /**

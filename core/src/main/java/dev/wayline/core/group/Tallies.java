@@ -69,6 +69,7 @@ public final class Tallies {
     final RowKey key;
     final RootId home;
     final GroupTally.Builder state;
+    final long initialAddedCount;
 
     /** Whether a rollback may have lost the group at its home, and freed its name. */
     boolean predatesRecovery;
@@ -77,6 +78,7 @@ public final class Tallies {
       key = GroupIds.toRowKey(RowKind.GROUP_TALLY, stored);
       home = GroupIds.getHome(format, stored.getGroup());
       state = stored.toBuilder();
+      initialAddedCount = stored.getCounts().getAddedCount();
     }
   }
 
@@ -93,7 +95,11 @@ public final class Tallies {
       GroupTally stored = row.getEntry().getGroupTally();
       Tally tally = addTally(stored);
       tally.predatesRecovery = stored.getReportedRevision() < root.getNumberFloor();
-      if (stored.getRevision() > stored.getReportedRevision()) {
+      if (GroupRules.predatesRecovery(stored, root.getNumberFloor())) {
+        // The home can have a later revision that the store has lost, and ignores this one.
+        changedTallies.add(tally);
+        root.getScope().executeTask(root::requestCommit);
+      } else if (stored.getRevision() > stored.getReportedRevision()) {
         reporter.reportTally(tally.home, tally.key, stored);
       }
     }
@@ -387,6 +393,10 @@ public final class Tallies {
   }
 
   private GroupTally saveRevision(Tally tally) {
+    if (tally.state.getRevision() < root.getNumberFloor()
+        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      tally.state.setRecoveredAddedCount(tally.initialAddedCount);
+    }
     tally.state.setRevision(Math.max(tally.state.getRevision(), root.getNumberFloor()) + 1);
     GroupTally saved = putRow(tally);
     root.afterCommit(() -> reporter.reportTally(tally.home, tally.key, saved));

@@ -27,6 +27,7 @@ import dev.wayline.simulator.model.StoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups that outlast their retention or a recovery. */
@@ -103,10 +104,12 @@ final class GroupLifetimeTest {
         .isEqualTo("finished");
   }
 
-  @Test
-  void groupFailsIfARollbackHasLostOneOfItsMessages() {
+  @ParameterizedTest
+  @CsvSource({"night, 0", "night, 2", "'', 0", "'', 2"})
+  void groupFailsIfARollbackHasLostOneOfItsMessages(String firstGroup, int laterCount) {
     sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
-    enqueueMessage(GROUP);
+    enqueueMessage(firstGroup);
+    script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
     script.scheduler.runForMillis(2_000);
     String partitionName =
         script.cluster.getBucket().listRootNames().stream()
@@ -114,7 +117,7 @@ final class GroupLifetimeTest {
             .collect(MoreCollectors.onlyElement());
     byte[] oldRoot = script.cluster.getStore().readObject(partitionName);
     enqueueMessage(GROUP);
-    sendCall(CloseGroupRequest.newBuilder().setGroup(GROUP));
+    script.scheduler.runForMillis(2_000);
     script.cluster.killAllServers();
     script.scheduler.runForMillis(5_000);
     script.cluster.getBucket().disableChecks();
@@ -127,11 +130,15 @@ final class GroupLifetimeTest {
     recovery.recoverBucket(RollbackRun.HEALTHY);
     recovery.restartServers();
 
+    for (int count = 0; count < laterCount; count++) {
+      enqueueMessage(GROUP);
+    }
+    sendCall(CloseGroupRequest.newBuilder().setGroup(GROUP));
     List<ByteString> bodies = script.startConsumer();
     script.scheduler.runForMillis(10_000);
 
     GroupStatus status = sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup();
-    assertThat(bodies).hasSize(1);
+    assertThat(bodies).hasSize(laterCount);
     assertThat(status.getState()).isEqualTo("failed");
     assertThat(status.getReason()).contains("rollback");
   }
