@@ -34,6 +34,7 @@ The alarm names a generation above that of every record, so the recovery of a sn
 ## What remains
 
 A rollback is undetected if every starting server lacks the files, if the files went back with the store, if it undid only single objects or the last 2 s before a crash, or if reads still return the lost witness.
-A snapshot from between a stop and a recovery is intact by its own ID's records.
+
+A snapshot from between a stop and a recovery is intact by its own ID's records. I had accepted that, but a model, as a tester, showed tokens dropping by 2^40 with no warning. From feature level 4, `format` and the records list the last 64 IDs that recoveries replaced, and the return of one raises the alarm.
 
 **Tests.** `LocalEvidenceTest`, `StateDirectoryTest`, `RollbackTest.oldDiskIsRefusedAlthoughNoServerRanDuringItsRestore`. Every restart in a random seed tests its records, and any alarm there fails the seed. Planted bugs: `rollback-record-*`.

@@ -18,7 +18,7 @@ and a message that the snapshot already had is delivered again with the same num
 
 Only the last was built. A replay takes the nonce from the row, so its receipts are identical. The key checks it for a task, since a completion never asks the partition first.
 
-**Cost.** 10 bytes in each delivery row and task lease, and 20 characters in a receipt. It waits for feature level 4. A lease that was acquired below that level and claimed above it has none, so the key compares only two that are both set.
+**Cost.** 10 bytes in each delivery row and task lease, and 20 characters in a receipt. It waits for feature level 4, which 0.4.0 cannot read, so a rollback to a snapshot of 0.4.0 can repeat a stored message's receipt until the level has risen again; a model, as a tester, showed that. A lease that was acquired below that level and claimed above it has none, so the key compares only two that are both set.
 
 The planted bug `recovery-keeps-receipts` was found by random seeds through a lost receipt, which the nonce now fences too. It names `RecoveryTest`, where the delivery survives the recovery.
 

@@ -26,9 +26,16 @@ Versions keep counting by one, as documented. Release 0.4.0 already handles such
 
 ## Which clock
 
-The first version used the server's wall clock. One that is 20 years ahead would have left the keys that it loaded without a floor for 20 years. The floor now takes the median of
+The first version used the server's wall clock. One that is 20 years ahead would have left the keys that it loaded without a floor for 20 years. The second took the median of
 that clock, [the store's](store-date-header.md) and the cluster time. The median alone is wrong for the snapshot of a store's virtual machine, which resumes with its old clock; the cluster time then follows the store's.
-So the server's clock prevails while it is at most 15 minutes later, the skew that S3 signatures allow.
+So the server's clock prevailed while it was at most 15 minutes later, the skew that S3 signatures allow.
+
+A model, as a tester, then showed that the median was a wrong guess. After a rollback the cluster time follows whichever clock is behind, so it is no third vote, and a server that was 10 minutes slow lowered a token by 592,932.
+The floor now takes the later of the two real clocks. If they are over 15 minutes apart it takes the earlier, unless the cluster time shows that this one has gone back. The tester also disabled the floor for a year with the operator's clock at `recover`,
+so `recover` and `restore` take the earlier of theirs and the store's.
+
+Two clocks cannot tell which of them is wrong, so two of its finds stay. A clock that was 10 minutes fast leaves its keys above the floor for 10 minutes, and a rollback within them repeats a token. A store that resumes an hour back, and checks no signature's time, lowers tokens.
+A random step for a key that is above the floor was rejected without a trial: each load would take the key further ahead.
 
 ## Cost
 

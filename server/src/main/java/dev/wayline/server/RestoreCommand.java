@@ -1,5 +1,6 @@
 package dev.wayline.server;
 
+import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
@@ -7,7 +8,7 @@ import dev.wayline.store.FutureStore;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.backup.BucketRestore;
 import dev.wayline.store.backup.Progress;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,7 +65,12 @@ public final class RestoreCommand extends TransferCommand {
   String runTransfer(Loop loop, ObjectStore bucket, FutureStore backup, Progress progress) {
     BucketRestore restore =
         new BucketRestore(
-            backup, new FutureStore(bucket, loop::execute), progress, InstantSource.system());
+            backup,
+            new FutureStore(bucket, loop::execute),
+            progress,
+            () ->
+                Instant.ofEpochMilli(
+                    ClockChecks.selectEarlierMillis(loop.getWallMillis(), bucket.getWallMillis())));
     int shardCount = formatOptions.selectShardCount(restore.getOriginalFormat());
     Format format = restore.runRestore(shardCount, generation.getMinGeneration());
     return "is restored: layout %s, generation %d, %s"

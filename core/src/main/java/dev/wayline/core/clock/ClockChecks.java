@@ -33,18 +33,22 @@ public final class ClockChecks {
   }
 
   /**
-   * Returns the time that no single wrong clock decides. A slightly later wall time prevails,
-   * because the snapshot of a store's machine resumes with its old clock.
+   * Returns the later of the server's and the store's time, unless that is far ahead of the other
+   * and the cluster time does not show that the other has gone back.
    */
   public static long estimateWallMillis(Reading now) {
-    long medianMillis =
-        Math.clamp(
-            now.wallMillis,
-            Math.min(now.clusterMillis, now.storeMillis),
-            Math.max(now.clusterMillis, now.storeMillis));
-    return now.wallMillis > medianMillis + MAX_SKEW_MILLIS
-        ? medianMillis
-        : Math.max(medianMillis, now.wallMillis);
+    long storeMillis = now.storeMillis == 0 ? now.clusterMillis : now.storeMillis;
+    long earlierMillis = Math.min(now.wallMillis, storeMillis);
+    long laterMillis = Math.max(now.wallMillis, storeMillis);
+    boolean trustsLater =
+        laterMillis <= earlierMillis + MAX_SKEW_MILLIS
+            || earlierMillis < now.clusterMillis - MAX_SKEW_MILLIS;
+    return trustsLater ? laterMillis : earlierMillis;
+  }
+
+  /** For a command, which has no cluster time. A time that is too late would disable the floor. */
+  public static long selectEarlierMillis(long wallMillis, long storeMillis) {
+    return storeMillis == 0 ? wallMillis : Math.min(wallMillis, storeMillis);
   }
 
   /** Prefers the store's clock if it certainly shows less, and ignores one that has gone back. */

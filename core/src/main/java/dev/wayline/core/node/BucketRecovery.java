@@ -1,8 +1,11 @@
 package dev.wayline.core.node;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.core.async.Backoff;
+import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.migration.stored.OldFormats;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.StoreClient;
 import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.port.Loop;
@@ -28,7 +31,10 @@ public final class BucketRecovery {
       "The bucket was last served by release 0.1.0. Stop those servers and start one of this"
           + " release, which upgrades the bucket and exits; then repeat this command";
 
+  private static final int MAX_EARLIER_ID_COUNT = 64;
+
   private final Loop loop;
+  private final ObjectStore store;
   private final BucketFormat bucket;
   private final StoredAlarm alarm;
   private final ServerFence fence;
@@ -39,6 +45,7 @@ public final class BucketRecovery {
   /** {@code onRefused} receives the reason why the bucket cannot be recovered. */
   public BucketRecovery(Loop loop, ObjectStore store, Consumer<String> onRefused) {
     this.loop = loop;
+    this.store = store;
     this.bucket = new BucketFormat(loop, store, onRefused);
     StoreClient client = new StoreClient(loop, store, new Counters(), StoreGuard.NONE);
     this.alarm = new StoredAlarm(client);
@@ -82,7 +89,16 @@ public final class BucketRecovery {
         OldFormats.migrateFormat(format).toBuilder()
             .setBucketId(newBucketId)
             .setGeneration(generation);
-    recovered.setNumberOffset(NumberFloors.computeOffset(loop.getWallMillis()));
+    recovered.setNumberOffset(
+        NumberFloors.computeOffset(
+            ClockChecks.selectEarlierMillis(loop.getWallMillis(), store.getWallMillis())));
+    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
+      recovered
+          .clearEarlierBucketIds()
+          .addEarlierBucketIds(format.getBucketId())
+          .addAllEarlierBucketIds(
+              Iterables.limit(format.getEarlierBucketIdsList(), MAX_EARLIER_ID_COUNT - 1));
+    }
     bucket.replaceFormat(
         recovered.build(),
         stored -> {

@@ -69,6 +69,11 @@ public final class LocalEvidence {
    * the store has lost, possibly after {@code onDone}.
    */
   public void verifyRecords(Format format, Runnable onRolledBack, Runnable onDone) {
+    // The caller has proved that the format is the newest, so the store has lost a recovery.
+    if (recordsByName.values().stream()
+        .anyMatch(record -> record.getEarlierBucketIdsList().contains(format.getBucketId()))) {
+      onRolledBack.run();
+    }
     Map<String, WitnessRecord> records =
         Maps.filterValues(
             recordsByName,
@@ -91,6 +96,7 @@ public final class LocalEvidence {
             .setGeneration(format.getGeneration())
             .setProcessId(storage.processClocks().getLocalProcessId())
             .addAllSequences(sequences)
+            .addAllEarlierBucketIds(format.getEarlierBucketIdsList())
             .build();
     state.saveRecord(Envelope.encodeObject(Envelope.Kind.WITNESS_RECORD, record));
     provenNames.forEach(state::deleteRecord);

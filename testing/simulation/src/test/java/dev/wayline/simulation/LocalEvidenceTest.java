@@ -111,6 +111,19 @@ final class LocalEvidenceTest {
     assertThat(acquireNewKey()).isGreaterThan(lostToken);
   }
 
+  @Test
+  void rollbackToTheMomentBeforeARecoveryIsRefused() {
+    cluster.killAllServers();
+    scheduler.runForMillis(5_000);
+    long snapshotMicros = scheduler.getMicros();
+    operator.recoverBucket(RollbackRun.HEALTHY);
+    operator.restartServers();
+    acquireNewKey();
+    rollBack(snapshotMicros);
+
+    assertThat(restartAndAwaitReady()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"lost", "old", "damaged", "truncated"})
   void faultyFileRaisesNoAlarm(String fault) {

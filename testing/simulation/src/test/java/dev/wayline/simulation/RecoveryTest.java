@@ -11,6 +11,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.simulator.model.Faults;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,16 @@ final class RecoveryTest {
   void startingServerRepeatsNoTokenWhileReadsLag(int lagMillis) {
     run.recoverBucket(RollbackRun.HEALTHY.withFixedReadLag(lagMillis));
     run.verifyNewTokens();
+  }
+
+  @Test
+  void operatorsClockThatIsAheadDoesNotRaiseTheFloor() {
+    simulation.cluster.setWallOffsetMillis(Cluster.OPERATOR_ADDRESS, ColdRollbackRun.YEAR_MILLIS);
+
+    long token = acquireAfterRecovery(run);
+
+    long wallMillis = Cluster.PRESENT_WALL_MILLIS + simulation.scheduler.getMillis();
+    assertThat(token - (1L << 40)).isBetween(1L, NumberFloors.computeOffset(wallMillis) + 1_000);
   }
 
   @Test
