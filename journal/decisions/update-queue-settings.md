@@ -12,7 +12,8 @@
 | A field mask in `ConfigureQueue` | A server of 0.4.0 ignores it over gRPC, and would silently remove `max_attempts` |
 | A new operation with optional fields | Chosen. An old server refuses it. It waits for feature level 4, since the catalog merges the settings |
 
-Java's `updateSettings` takes a function on a `QueueSettings.Builder`, where 0 and absent are the same. The builder starts with a negative marker in those fields, which shows what the function has set; a server refuses a value that was computed from the marker.
+Java's `updateSettings` took a function on the present settings. The first version gave it a builder with marker values instead. A model, as a tester, showed that halving `max_in_flight` then removed the limit.
+So that overload keeps its read, and a new one takes a `QueueSettingsUpdate`; the CLI uses the new one.
 Both operations now answer with the recorded settings, so a retry also has its first `partitions`.
 
 Tests: `QueueSettingsTest`, `WorkQueueTest`, `CliCommandsTest.administersAQueue`, `test_configure_sends_only_the_given_settings`.

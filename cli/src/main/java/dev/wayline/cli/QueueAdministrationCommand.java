@@ -9,7 +9,7 @@ import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
-import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.QueueSettingsUpdate;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.Outcome;
@@ -17,7 +17,6 @@ import dev.wayline.client.WaylineException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,15 +64,14 @@ abstract class QueueAdministrationCommand extends ClientCommand {
         .forEach(
             value -> checkArgument(value >= 0, "a setting is %s; it must not be negative", value));
     checkArgument(partitions.orElse(1) > 0, "--partitions is 0; it must be positive");
-    Consumer<QueueSettings.Builder> update =
-        settings -> {
-          partitions.ifPresent(settings::setPartitions);
-          maxAttempts.ifPresent(settings::setMaxAttempts);
-          maxMessagesPerItem.ifPresent(settings::setMaxMessagesPerItem);
-          maxInFlight.ifPresent(settings::setMaxInFlight);
-          Optional.ofNullable(isOrderedByKey).ifPresent(settings::setOrderedByKey);
-        };
-    printResult(getResponse(getClient().getQueue(queue).updateSettings(update, requestId.value)));
+    QueueSettingsUpdate.Builder settings = QueueSettingsUpdate.newBuilder();
+    partitions.ifPresent(settings::setPartitions);
+    maxAttempts.ifPresent(settings::setMaxAttempts);
+    maxMessagesPerItem.ifPresent(settings::setMaxMessagesPerItem);
+    maxInFlight.ifPresent(settings::setMaxInFlight);
+    Optional.ofNullable(isOrderedByKey).ifPresent(settings::setOrderedByKey);
+    printResult(
+        getResponse(getClient().getQueue(queue).updateSettings(settings.build(), requestId.value)));
   }
 
   @Command(name = "get", description = "Prints a queue's settings and message counts.")

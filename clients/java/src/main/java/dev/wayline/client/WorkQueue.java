@@ -1,7 +1,7 @@
 package dev.wayline.client;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.ConfigureQueueRequest;
@@ -11,6 +11,8 @@ import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
@@ -40,9 +42,6 @@ public final class WorkQueue {
 
   /** The time for a partition to learn of a completion or a release from before a dequeue. */
   private static final Duration MIN_WAIT_IF_WITHHELD = Duration.ofSeconds(1);
-
-  /** Marks the settings that an update has left alone. Any server refuses a negative value. */
-  private static final int UNCHANGED = Integer.MIN_VALUE / 4;
 
   final WaylineClient client;
   private final String name;
@@ -205,39 +204,66 @@ public final class WorkQueue {
    * max_messages_per_item} is removed. {@link #updateSettings} keeps it.
    */
   public Outcome<QueueDescription> configure(QueueSettings settings) throws InterruptedException {
-    ConfigureQueueRequest.Builder request =
-        ConfigureQueueRequest.newBuilder().setQueue(name).setSettings(settings);
+    return sendSettings(settings, "");
+  }
+
+  /** Creates the queue, or changes the settings that {@code changes} has and keeps the others. */
+  public Outcome<QueueDescription> updateSettings(QueueSettingsUpdate changes)
+      throws InterruptedException {
+    return updateSettings(changes, "");
+  }
+
+  /** Changes settings under the caller's {@code requestId}. A repeat gets its first result. */
+  public Outcome<QueueDescription> updateSettings(QueueSettingsUpdate changes, String requestId)
+      throws InterruptedException {
+    UpdateQueueSettingsRequest.Builder request =
+        UpdateQueueSettingsRequest.newBuilder()
+            .setQueue(name)
+            .setSettings(changes)
+            .setRequestId(requestId);
     return client
-        .call(Request.newBuilder().setConfigureQueue(request).build())
-        .map(Response::getConfigureQueue);
+        .call(Request.newBuilder().setUpdateQueueSettings(request).build())
+        .map(Response::getUpdateQueueSettings);
   }
 
   /**
-   * Creates the queue, or changes the settings that {@code update} sets and keeps the others. The
-   * builder does not have the present values; {@link #getStatus} returns those.
+   * Creates the queue, or applies {@code update} to its present settings. The read and the write
+   * are two calls, so a concurrent change can be overwritten. Prefer {@link
+   * #updateSettings(QueueSettingsUpdate)} unless {@code update} needs the present values.
    */
   public Outcome<QueueDescription> updateSettings(Consumer<QueueSettings.Builder> update)
       throws InterruptedException {
     return updateSettings(update, "");
   }
 
-  /** Updates the settings under the caller's {@code requestId}. */
+  /**
+   * Reads and writes the settings under {@code requestId}. After another change, a repeat can
+   * conflict.
+   */
   public Outcome<QueueDescription> updateSettings(
       Consumer<QueueSettings.Builder> update, String requestId) throws InterruptedException {
-    QueueSettings.Builder settings =
-        QueueSettings.newBuilder()
-            .setPartitions(UNCHANGED)
-            .setMaxAttempts(UNCHANGED)
-            .setMaxMessagesPerItem(UNCHANGED);
+    Outcome<GetQueueResponse> status = getStatus();
+    QueueSettings present = QueueSettings.getDefaultInstance();
+    if (status instanceof Outcome.Applied) {
+      present = status.getOrThrow().getSettings();
+    } else if (!status.isRefusedWith(FailureCode.NOT_FOUND)) {
+      Failure failure =
+          Failures.toMutationFailure(((Outcome.Refused<?>) status).failure(), requestId);
+      return failure.getCode() == FailureCode.OUTCOME_UNKNOWN
+          ? new Outcome.Unknown<>(failure, requestId)
+          : new Outcome.Refused<>(failure);
+    }
+    // The server keeps an omitted `partitions` by itself.
+    QueueSettings.Builder settings = present.toBuilder().clearPartitions();
     update.accept(settings);
-    UpdateQueueSettingsRequest.Builder request =
-        UpdateQueueSettingsRequest.newBuilder()
-            .setQueue(name)
-            .setSettings(selectChanges(settings.build()))
-            .setRequestId(requestId);
-    return client
-        .call(Request.newBuilder().setUpdateQueueSettings(request).build())
-        .map(Response::getUpdateQueueSettings);
+    Outcome<QueueDescription> outcome = sendSettings(settings.build(), requestId);
+    // A repeat differs from the first request if another setting has changed since.
+    return outcome.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)
+            && status instanceof Outcome.Applied
+            && isInEffect(settings.build(), present)
+        ? new Outcome.Applied<>(
+            QueueDescription.newBuilder().setQueue(name).setSettings(present).build())
+        : outcome;
   }
 
   /** Returns the settings and the message counts. */
@@ -362,16 +388,21 @@ public final class WorkQueue {
     return key;
   }
 
-  private static QueueSettingsUpdate selectChanges(QueueSettings settings) {
-    QueueSettingsUpdate.Builder changes = QueueSettingsUpdate.newBuilder();
-    for (FieldDescriptor field : QueueSettings.getDescriptor().getFields()) {
-      Object value = settings.getField(field);
-      if (field.hasPresence() ? settings.hasField(field) : !value.equals(UNCHANGED)) {
-        changes.setField(
-            QueueSettingsUpdate.getDescriptor().findFieldByName(field.getName()), value);
-      }
-    }
-    return changes.build();
+  private static boolean isInEffect(QueueSettings settings, QueueSettings present) {
+    return settings.equals(
+        settings.getPartitions() == 0 ? present.toBuilder().clearPartitions().build() : present);
+  }
+
+  private Outcome<QueueDescription> sendSettings(QueueSettings settings, String requestId)
+      throws InterruptedException {
+    ConfigureQueueRequest.Builder request =
+        ConfigureQueueRequest.newBuilder()
+            .setQueue(name)
+            .setSettings(settings)
+            .setRequestId(requestId);
+    return client
+        .call(Request.newBuilder().setConfigureQueue(request).build())
+        .map(Response::getConfigureQueue);
   }
 
   private static List<ReceiptResult> recordAcks(

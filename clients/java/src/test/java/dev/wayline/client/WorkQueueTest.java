@@ -126,7 +126,8 @@ final class WorkQueueTest extends ClientTestBase {
     WorkQueue queue = createClient().getQueue("queue");
 
     queue
-        .updateSettings(settings -> settings.setMaxAttempts(0).setOrderedByKey(false), "id")
+        .updateSettings(
+            QueueSettingsUpdate.newBuilder().setMaxAttempts(0).setOrderedByKey(false).build(), "id")
         .getOrThrow();
 
     assertThat(server.getRequests(Request.OperationCase.GET_QUEUE)).isEmpty();
@@ -134,6 +135,44 @@ final class WorkQueueTest extends ClientTestBase {
         .extracting(request -> request.getUpdateQueueSettings().getSettings())
         .containsExactly(
             QueueSettingsUpdate.newBuilder().setMaxAttempts(0).setOrderedByKey(false).build());
+  }
+
+  @Test
+  void updateFunctionGetsThePresentSettingsAndItsRepeatInEffectDoesNotConflict() throws Exception {
+    Response.Builder status = Response.newBuilder();
+    status
+        .getGetQueueBuilder()
+        .getSettingsBuilder()
+        .setPartitions(2)
+        .setMaxAttempts(5)
+        .setMaxInFlight(10);
+    server.setHandler(Request.OperationCase.GET_QUEUE, request -> status);
+    server.setHandler(
+        Request.OperationCase.CONFIGURE_QUEUE,
+        request -> createFailure(FailureCode.REQUEST_ID_CONFLICT));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    Outcome<QueueDescription> repeat =
+        queue.updateSettings(settings -> settings.setMaxAttempts(5), "id");
+    Outcome<QueueDescription> reuse =
+        queue.updateSettings(
+            settings -> settings.setMaxInFlight(settings.getMaxInFlight() / 2), "id");
+
+    assertThat(repeat.getOrThrow().getSettings()).isEqualTo(status.getGetQueue().getSettings());
+    assertThat(reuse.isRefusedWith(FailureCode.REQUEST_ID_CONFLICT)).isTrue();
+    assertThat(server.getRequests(Request.OperationCase.CONFIGURE_QUEUE))
+        .extracting(request -> request.getConfigureQueue().getSettings().getMaxInFlight())
+        .containsExactly(10, 5);
+  }
+
+  @Test
+  void failedReadBeforeARepeatedUpdateLeavesItsOutcomeUnknown() throws Exception {
+    server.setHandler(
+        Request.OperationCase.GET_QUEUE, request -> createFailure(FailureCode.UNAVAILABLE));
+    WorkQueue queue =
+        createClient(createOptions().setCallTimeout(Duration.ofMillis(200))).getQueue("queue");
+
+    assertThat(queue.updateSettings(settings -> {}, "id")).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
