@@ -606,6 +606,17 @@ def forge_empty_dequeue_without_flag(history: ForgedHistory, is_violated: bool) 
 
 
 @register_scenario(queues.check_empty_dequeues)
+def forge_empty_dequeue_that_is_no_next(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message()
+    if is_violated:
+        history.add_call("dequeue", {"queue": QUEUE}, {"messages": []})
+    else:
+        response = {"results": [{"ok": True}], "next": {"messages": []}}
+        history.add_call("ack", {"queue": QUEUE, "receipts": ["other"], "next": {}}, response)
+    history.dequeue_message("first")
+
+
+@register_scenario(queues.check_empty_dequeues)
 def forge_withheld_plain_message(history: ForgedHistory, is_violated: bool) -> None:
     settings = {"max_in_flight": 0 if is_violated else 1}
     history.add_call("configure_queue", {"queue": QUEUE, "settings": settings}, {})

@@ -205,6 +205,8 @@ def check_empty_dequeues(model: Model) -> Iterator[Violation]:
         (call for call in model.calls if call.operation == "dequeue" or "next" in call.request),
         lambda call: call.request["queue"],
     )
+    # The model lists a `next` as a dequeue too, but that may be empty while messages are ready.
+    polls = group_by(model.http_calls, lambda call: call.request.get("queue"))
     for queue, messages in group_by(model.messages, lambda message: message.queue).items():
         unknown = [
             call
@@ -213,7 +215,7 @@ def check_empty_dequeues(model: Model) -> Iterator[Violation]:
         ]
         empty = [
             call
-            for call in dequeues[queue]
+            for call in polls[queue]
             if call.operation == "dequeue"
             and call.is_applied
             and not may_have_delivered(call)
