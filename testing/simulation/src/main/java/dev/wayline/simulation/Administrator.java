@@ -13,6 +13,7 @@ import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RevokeRequest;
+import dev.wayline.api.v1.UpdateQueueSettingsRequest;
 import java.util.List;
 
 /** A client that holds no lease: it reads, revokes, and administers queues. */
@@ -20,6 +21,7 @@ final class Administrator {
   private enum Action {
     REVOKE,
     CONFIGURE,
+    UPDATE_SETTINGS,
     REDRIVE,
     PURGE,
     DELETE_QUEUE,
@@ -65,6 +67,7 @@ final class Administrator {
     switch (random.drawElement(enabledActions)) {
       case REVOKE -> revokeLease(workload.drawKey());
       case CONFIGURE -> sendCall(drawConfiguration(queue));
+      case UPDATE_SETTINGS -> sendCall(drawUpdate(queue));
       case REDRIVE -> sendCall(RedriveQueueRequest.newBuilder().setQueue(queue));
       case PURGE -> sendCall(PurgeQueueRequest.newBuilder().setQueue(queue));
       case DELETE_QUEUE -> sendCall(DeleteQueueRequest.newBuilder().setQueue(queue));
@@ -94,6 +97,19 @@ final class Administrator {
                 .setPartitions(random.nextInt(Workload.MAX_PARTITION_COUNT + 1))
                 .setMaxAttempts(random.nextBoolean() ? 0 : random.nextInt(1, 4))
                 .setMaxMessagesPerItem(random.nextInt(3)));
+  }
+
+  /** The checker follows the order and the limit through configurations, so this keeps both. */
+  private UpdateQueueSettingsRequest.Builder drawUpdate(String queue) {
+    var update = UpdateQueueSettingsRequest.newBuilder().setQueue(queue);
+    if (random.nextBoolean()) {
+      update
+          .getSettingsBuilder()
+          .setPartitions(random.nextInt(1, Workload.MAX_PARTITION_COUNT + 1));
+    } else {
+      update.getSettingsBuilder().setMaxMessagesPerItem(random.nextInt(3));
+    }
+    return update;
   }
 
   private void sendCall(Message.Builder operation) {

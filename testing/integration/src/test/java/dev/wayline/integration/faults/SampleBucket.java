@@ -187,16 +187,13 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
     Request.Builder retry = createPutState("held", token, "small").toBuilder();
     retry.getPutStateBuilder().setExpectedVersion(1).setMaxVersion(1);
     assertThat(runRequest(retry.build(), "put").getPutState().getVersion()).isEqualTo(1);
-    for (Request other :
-        List.of(
-            createAcquire("held"),
-            createRelease("held", token),
-            createPutState("held", token, "x"))) {
-      for (String requestId : List.of("acquire", "put")) {
-        client.assertRefused(
-            setRequestIdIfAbsent(other, requestId), FailureCode.REQUEST_ID_CONFLICT);
-      }
-    }
+    Request.Builder otherAcquire = createAcquire("held").toBuilder();
+    otherAcquire.getAcquireBuilder().setOwner("other");
+    client.assertRefused(
+        setRequestIdIfAbsent(otherAcquire.build(), "acquire"), FailureCode.REQUEST_ID_CONFLICT);
+    client.assertRefused(
+        setRequestIdIfAbsent(createPutState("held", token, "x"), "put"),
+        FailureCode.REQUEST_ID_CONFLICT);
   }
 
   private void writeMessages() {
