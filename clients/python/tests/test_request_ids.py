@@ -82,16 +82,24 @@ def test_refused_enqueue_keeps_its_id_because_a_proxy_may_have_sent_it_twice(fak
 
 
 @pytest.mark.parametrize(
-    "header",
+    ("header", "assume_proxy"),
     [
-        "keep-alive",
-        "wayline-direct",
-        "keep-alive, wayline-direct",
+        ("keep-alive", False),
+        ("wayline-direct", False),
+        ("keep-alive, wayline-direct", True),
+        pytest.param(
+            "keep-alive, wayline-direct",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=wayline.UnavailableError,
+                reason="a proxy that forwards the Connection header is undetectable",
+            ),
+        ),
     ],
 )
-def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, header):
-    # A proxy that forwards the Connection header is undetectable.
-    queue = wayline.Client(fake.endpoints, assume_proxy="," in header).get_queue("jobs")
+def test_enqueue_is_unknown_if_only_the_retries_of_a_proxy_are_refused(fake, header, assume_proxy):
+    queue = wayline.Client(fake.endpoints, assume_proxy=assume_proxy).get_queue("jobs")
     # The proxy has lost the reply of the applied copy, and passes on that of its retry.
     refusal = create_failure("UNAVAILABLE", retry_after_ms=3_600_000)
     refusal.headers["Connection"] = header

@@ -504,6 +504,15 @@ def forge_uncounted_delivery(history: ForgedHistory, is_violated: bool) -> None:
     history.dequeue_message("second", attempt=1 if is_violated else 2)
 
 
+@register_scenario(queues.check_last_errors)
+def forge_dead_letter_error_without_redrive(history: ForgedHistory, is_violated: bool) -> None:
+    history.dequeue_message("first")
+    history.nack_message("first")
+    history.add_call("redrive", {"queue": "other" if is_violated else QUEUE}, {})
+    error = queues.DEAD_LETTER_ERRORS[-1]
+    history.dequeue_message("second", attempt=2, uncounted_attempts=1, last_error=error)
+
+
 @register_scenario(queues.check_dead_letters)
 def forge_delivered_dead_letter(history: ForgedHistory, is_violated: bool) -> None:
     history.add_call("configure_queue", {"queue": QUEUE, "settings": {"max_attempts": 1}}, {})

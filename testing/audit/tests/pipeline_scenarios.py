@@ -85,6 +85,25 @@ def forge_failure_after_skip(history: ForgedHistory, is_violated: bool) -> None:
     call_group(history, "close_group", state="failed" if is_violated else "finished")
 
 
+@register_scenario(groups.check_group_finish)
+def forge_failure_before_last_message(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(group=GROUP)
+    history.enqueue_message("other", group=GROUP)
+    edit_message(history, "delete_messages", "body", is_changed=True)
+    edit_message(history, "delete_messages", "other", is_changed=not is_violated)
+    call_group(history, "close_group", state="failed")
+
+
+@register_scenario(groups.check_group_counts)
+def forge_removal_counted_as_done(history: ForgedHistory, is_violated: bool) -> None:
+    history.enqueue_message(group=GROUP)
+    edit_message(history, "delete_messages", "body", is_changed=True)
+    done_count = int(is_violated)
+    call_group(
+        history, "get_group", state="failed", done_count=done_count, removed_count=1 - done_count
+    )
+
+
 @register_scenario(groups.check_group_close)
 def forge_enqueue_after_close(history: ForgedHistory, is_violated: bool) -> None:
     call_group(history, "close_group")

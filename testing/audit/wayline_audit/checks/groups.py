@@ -46,6 +46,14 @@ def list_removals(message: Message) -> list[Call]:
     return [call for call in message.deletions if not call.request.get("skip")]
 
 
+def find_early_end(group: Group, end_time: float, evidence: list[Call]) -> Iterator[Violation]:
+    if not any(close.start < end_time for close in group.get_calls("close_group")):
+        yield Violation("a group ended before its close", evidence)
+    for member in group.members:
+        if member.is_added and end_time < member.earliest_end:
+            yield Violation(f"a group ended before {member}", [member.sender, *evidence])
+
+
 def check_group_finish(model: Model) -> Iterator[Violation]:
     for group in find_groups(model):
         finish_time, evidence = group.find_finish()
@@ -55,17 +63,15 @@ def check_group_finish(model: Model) -> Iterator[Violation]:
                 yield Violation("a group both failed and finished", [failures[0], *evidence])
             if not removals:
                 yield Violation("a group failed without a removed message", failures[:1])
+            first = min(failures, key=lambda read: read.end)
+            yield from find_early_end(group, first.end, [first])
         if not evidence:
             if not failures and not group.get_calls("cancel_group"):
                 yield Violation("a group never ended", group.calls[-1:])
             continue
         if confirmed := [call for call in removals if call.is_applied]:
             yield Violation("a group finished despite a removed message", confirmed + evidence)
-        if not any(close.start < finish_time for close in group.get_calls("close_group")):
-            yield Violation("a group finished before its close", evidence)
-        for member in group.members:
-            if member.is_added and finish_time < member.earliest_end:
-                yield Violation(f"a group finished before {member}", [member.sender, *evidence])
+        yield from find_early_end(group, finish_time, evidence)
         if not all(follow_up.deliveries for follow_up in group.follow_ups):
             yield Violation("a finished group's follow-up was never delivered", evidence)
 
@@ -99,7 +105,7 @@ def check_group_cancel(model: Model) -> Iterator[Violation]:
 
 
 def check_group_counts(model: Model) -> Iterator[Violation]:
-    """A status includes each earlier enqueue, and that of a finished group is exact."""
+    """A status includes each earlier enqueue, and that of a finished or failed group is exact."""
     for group in find_groups(model):
         added = [member for member in group.members if member.is_added]
         for read in (call for call in group.get_calls("get_group") if call.is_applied):
@@ -114,7 +120,10 @@ def check_group_counts(model: Model) -> Iterator[Violation]:
             )
             if not minimum <= sum(counts) <= maximum:
                 yield Violation(f"a group counts {counts}, not {minimum} to {maximum}", [read])
+            state = read.result.response["state"]
             deleted_count = sum(bool(member.deletions) for member in added)
-            expected = [0, len(added) - deleted_count, 0, 0, deleted_count]
-            if read.result.response["state"] == "finished" and counts != expected:
-                yield Violation(f"a finished group counts {counts}, expected {expected}", [read])
+            removed_count = sum(bool(list_removals(each)) for each in added if state == "failed")
+            done_count, skipped_count = len(added) - deleted_count, deleted_count - removed_count
+            expected = [0, done_count, 0, removed_count, skipped_count]
+            if state in ("finished", "failed") and counts != expected:
+                yield Violation(f"a {state} group counts {counts}, expected {expected}", [read])

@@ -179,12 +179,18 @@ def count_refunds(nacks: Iterable[Call]) -> int:
 
 
 def check_last_errors(model: Model) -> Iterator[Violation]:
+    redrives = model.get_calls("redrive")
     for delivery in itertools.chain.from_iterable(model.deliveries_by_body.values()):
         nacks = [nack for nack in list_earlier_nacks(model, delivery) if "error" in nack.request]
         expected: list[str | None] = [None]
         for nack in nacks:
             expected = [nack.request["error"], *([] if nack.is_applied else expected)]
-        if delivery.fields.get("uncounted_attempts") and model.get_calls("redrive"):
+        if delivery.fields.get("uncounted_attempts") and any(
+            redrive.may_be_applied
+            and redrive.request["queue"] == delivery.call.request["queue"]
+            and redrive.start < delivery.received_at
+            for redrive in redrives
+        ):
             expected += DEAD_LETTER_ERRORS
         if (error := delivery.fields.get("last_error")) not in expected:
             yield Violation(f"last_error {error} is not in {expected}", [*nacks, delivery.call])

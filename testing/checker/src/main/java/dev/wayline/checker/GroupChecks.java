@@ -146,7 +146,9 @@ final class GroupChecks {
       hasCause |=
           history.getRemovalMicros(message, /* isSkip= */ false) <= failureMicros
               || (stage != null && !stage.endMicrosByState.containsKey(FINISHED));
-      if (isDeliveredAfter(message, failureMicros)) {
+      long doneMicros = Math.min(message.firstAckMicros, history.getRemovalMicros(message));
+      if ((message.isAdded() && doneMicros > failureMicros)
+          || isDeliveredAfter(message, failureMicros)) {
         reportViolation(Check.WRONG_GROUP_END, "it failed before " + message + " was done");
       }
     }
@@ -205,10 +207,13 @@ final class GroupChecks {
       }
       for (RecordedMessage.Receipt receipt : followUp.receipts) {
         Map<String, String> attributes = receipt.delivery().getAttributesMap();
-        if (!state.equals(FINISHED)
-            && !(state.equals(attributes.get(STATE_ATTRIBUTE))
-                && group.equals(attributes.get("wayline.group"))
-                && !attributes.getOrDefault("wayline.reason", "").isEmpty())) {
+        boolean isCorrect =
+            state.equals(FINISHED)
+                ? !attributes.containsKey(STATE_ATTRIBUTE)
+                : state.equals(attributes.get(STATE_ATTRIBUTE))
+                    && group.equals(attributes.get("wayline.group"))
+                    && !attributes.getOrDefault("wayline.reason", "").isEmpty();
+        if (!isCorrect) {
           reportViolation(Check.WRONG_GROUP_END, followUp + " has the attributes " + attributes);
         }
       }

@@ -69,6 +69,32 @@ final class PipelineCheckerTest {
   }
 
   @Test
+  void findsAFailureBeforeTheLastAcknowledgement() {
+    deliverTask(startGroup());
+    deliverTask(enqueueTask("2", NewMessage.newBuilder().setGroup(GROUP)));
+    var deletion = DeleteMessagesRequest.newBuilder().setQueue(QUEUE).addMessageIds("2");
+    recordCall(Request.newBuilder().setDeleteMessages(deletion), Response.newBuilder());
+    var status = GroupStatus.newBuilder().setState("failed").setReason("reason");
+    assertOnlyViolation(
+        Check.WRONG_GROUP_END, () -> closeGroup(status.setDoneCount(1).setRemovedCount(1)));
+  }
+
+  @Test
+  void findsAStateAttributeOnTheFollowUpOfAFinishedGroup() {
+    var creation =
+        CreateGroupRequest.newBuilder()
+            .setGroup(GROUP)
+            .addFollowUps(FollowUp.newBuilder().setQueue(QUEUE));
+    recordCall(Request.newBuilder().setCreateGroup(creation), Response.newBuilder());
+    closeGroup("finished", 0);
+    var delivery = Delivery.newBuilder().putAttributes(GroupChecks.STATE_ATTRIBUTE, "failed");
+    deliverTask(delivery.build());
+    assertThat(checker.checkDrainedHistory().getViolationsList())
+        .extracting(Violation::getCheck)
+        .containsExactly(Check.WRONG_GROUP_END);
+  }
+
+  @Test
   void findsAnUnreportedDuplicate() {
     NewMessage.Builder message = NewMessage.newBuilder().setUniqueId("id");
     deliverTask(enqueueTask("1", message));

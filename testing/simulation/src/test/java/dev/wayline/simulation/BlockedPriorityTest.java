@@ -236,7 +236,7 @@ final class BlockedPriorityTest {
     assertThat(countOvertakingMessages(/* heldKeyCount= */ 0, /* countStartMillis= */ 0))
         .isLessThanOrEqualTo(2);
     assertThat(countOvertakingMessages(/* heldKeyCount= */ 500, /* countStartMillis= */ 600))
-        .isLessThanOrEqualTo(2);
+        .isBetween(0, 2);
   }
 
   /** Counts the normal messages that overtake a high task whose key's check takes under 1 s. */

@@ -24,7 +24,7 @@ final class KnownOrderIssuesTest {
   private static final String KEY = "key";
 
   // Only this level lets a queue with messages get the order.
-  private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
+  private ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useRelease04);
 
   @Test
   void highPriorityTaskPrecedesABacklogThatIsBeingConverted() {
@@ -103,6 +103,7 @@ final class KnownOrderIssuesTest {
 
   @Test
   void waitersWithChosenIdsKeepTheirOrderAcrossAFailover() {
+    script = new ScriptedCluster(Layout.OBJECTS);
     int waiterCount = 8;
     List<Integer> grantedIndexes = new ArrayList<>();
     script.acquireKeys(List.of(KEY));

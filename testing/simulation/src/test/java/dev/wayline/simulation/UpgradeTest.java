@@ -49,7 +49,7 @@ final class UpgradeTest {
     assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT))).isEqualTo(legacyFormat);
     isLegacyServerRunning = false;
 
-    assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isTrue();
+    assertThat(scheduler.runUntil(this::isAnyServerReady, 30_000)).isTrue();
     assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT)))
         .isEqualTo(legacyFormat.toBuilder().setStorageVersion(2).setFeatureLevel(3).build());
   }

@@ -7,12 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.ConfigureQueueRequest;
+import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.NackRequest;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +103,36 @@ final class UpgradedKeyOrderTest {
     enqueueHead("converted");
 
     assertOrderAfterRelease("converted", acquireKey("converted"), "first", "second", "head");
+  }
+
+  @Test
+  void deadLetterBlocksItsKeyUntilItIsDeleted() {
+    enqueueHead("dead");
+    restartIfConfigured();
+    GetQueueResponse status =
+        sendRequest(GetQueueRequest.newBuilder().setQueue("dead")).getGetQueue();
+    assertThat(List.of(status.getDeadCount(), status.getBlockedCount())).containsExactly(1L, 1L);
+    var listing = ListMessagesRequest.newBuilder().setQueue("dead").setState("dead");
+    String messageId = sendRequest(listing).getListMessages().getMessages(0).getMessageId();
+
+    sendRequest(DeleteMessagesRequest.newBuilder().setQueue("dead").addMessageIds(messageId));
+
+    assertThat(OldBucket.drainQueue(script, "dead")).containsExactly("head");
+  }
+
+  @Test
+  void delayedTaskReleasesItsKeyAndIsDeliveredAfterTheOrderIsTurnedOff() {
+    enqueueHead("delayed");
+
+    sendRequest(
+        ConfigureQueueRequest.newBuilder()
+            .setQueue("delayed")
+            .setSettings(QueueSettings.newBuilder().setOrderedByKey(false)));
+    restartIfConfigured();
+
+    assertThat(OldBucket.drainQueue(script, "delayed")).containsExactly("head");
+    script.scheduler.runForMillis(DELAY_MILLIS);
+    assertThat(OldBucket.drainQueue(script, "delayed")).containsExactly("first");
   }
 
   private void enqueueHead(String name) {

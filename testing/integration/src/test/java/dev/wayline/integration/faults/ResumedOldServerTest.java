@@ -71,9 +71,10 @@ class ResumedOldServerTest extends ClusterFixture {
   /** Three refreshes of the member list, and dozens of sweeps. */
   private static final Duration RESUMED_DURATION = Duration.ofSeconds(50);
 
+  /** Each cycle raises the version of its key by 1. */
   private final int[] cycleCounts = new int[KEY_COUNT];
+
   private final long[] tokens = new long[KEY_COUNT];
-  private final long[] versions = new long[KEY_COUNT];
 
   private final List<String> bodies = new ArrayList<>();
   private boolean isOldServerPaused;
@@ -189,7 +190,7 @@ class ResumedOldServerTest extends ClusterFixture {
       String key = "key" + index;
       if (cycleCounts[index] > 0) {
         State state = runWithFailover(createGetState(key)).getGetState();
-        assertThat(state.getVersion()).isEqualTo(versions[index]);
+        assertThat(state.getVersion()).isEqualTo(cycleCounts[index]);
         ByteString stored = state.getData();
         assertThat(stored.equals(createValue(index))).as("the value of %s", key).isTrue();
       }
@@ -198,8 +199,7 @@ class ResumedOldServerTest extends ClusterFixture {
       tokens[index] = token;
       cycleCounts[index]++;
       Response written = runWithFailover(createPutState(key, token, createValue(index)));
-      assertThat(written.getPutState().getVersion()).isGreaterThan(versions[index]);
-      versions[index] = written.getPutState().getVersion();
+      assertThat(written.getPutState().getVersion()).isEqualTo(cycleCounts[index]);
       runWithFailover(createRelease(key, token));
       bodies.add(key + "/" + token);
       runWithFailover(createEnqueue("messages", bodies.getLast()));
