@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Assumptions;
 
-/** Marks the assertion of an open bug as expected to fail. README.md lists the bugs. */
+/** Marks the assertion of a known issue, or of a documented limit, as expected to fail. */
 final class KnownIssue {
   private KnownIssue() {}
 
   /** Skips the test if {@code assertion} fails, and fails it once the bug is fixed. */
   static void expectFailure(ThrowingCallable assertion) {
-    assertThatThrownBy(assertion, "the known issue is fixed; remove its mark and its README line")
+    assertThatThrownBy(assertion, "the known issue is fixed; remove its mark and its line in docs/")
         .isInstanceOf(AssertionError.class);
     Assumptions.abort("Expected failure of a known issue");
   }
