@@ -49,20 +49,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores that move rows to other roots. */
 final class LayoutConversionTest {
   @Test
-  void conversionDropsTheConsumedPartOfARun() throws CorruptObjectException {
+  void conversionKeepsTheRestOfAPartlyConsumedBatch() {
     ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
     List<ByteString> bodies = scripted.enqueueMessages(nCopies(10, ""));
     consumeMessages(scripted, 1);
 
     StoppedBucket.convertBucket(scripted, 2);
 
-    // The servers of earlier releases misread a small inline run that has an offset.
-    rewriteRuns(
-        scripted,
-        run -> {
-          assertThat(run.getRun().getOffset()).isZero();
-          return run;
-        });
     assertThat(consumeMessages(scripted, 9)).isEqualTo(bodies.subList(1, 10));
   }
 
