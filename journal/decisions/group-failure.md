@@ -29,14 +29,15 @@ Follow-ups for failure or cancellation cannot name a group: that group would wai
 | Deletion with `skip` | Skipped. A purge has no `skip`: the operator names what the report may lack. |
 | An earlier stage fails or is cancelled | One added and removed message, in the commit that ends its hold. Later stages follow by the same rule. |
 | Dead or damaged message, or follow-ups that were lost in transit | Pending, so the group does not finish |
-| A rollback of one partition | After a recovery, each member reports the added count that it was loaded with. If the home knew a higher one, the group fails. The first version compared only the present count: a model that tested it hid the loss with later enqueues, and found that an idle member never reported. |
-| A rollback that takes the home back too | Not detectable: no object knows of the lost enqueue |
+| A rollback of any part of the store | Every group that had not ended at the `recover` fails. Comparing a member's added count with the home's copy was built twice (681995a1, 6ebe1930). A model that tested it hid the loss with later enqueues, and then by rolling back the home. |
 | A duplicate unique ID | Refused; see `duplicate-in-another-group.md` |
 
 ## The upgrade
 
 A failed group is stored in the phase `CANCELLED` with a flag. Below feature level 4 the flag is left out, so the group ends as cancelled. Leaving it closed until level 4 was rejected: its home can move to a server of 0.4.0, which would finish it.
 An earlier group fails also for a removal from before the upgrade, since nothing says whether its operator meant to skip.
+
+Level 4 became active 35 s after the last server's upgrade, and a group that was created meanwhile was never inherited. A home now answers a creation with `UNAVAILABLE` while the level is not active and it has had no heartbeat of an older server for 1 s. Judging that by the member list failed its test: a server's copy of the list still had the old servers 3 s after a restart.
 
 ## What was not changed
 

@@ -1,5 +1,7 @@
 package dev.wayline.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
@@ -9,6 +11,7 @@ import dev.wayline.api.v1.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +47,12 @@ final class GroupCommand extends ClientCommand {
           @Nullable Path cancelFollowUpsFile,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
+    checkArgument(
+        Stream.of(followUpsFile, failureFollowUpsFile, cancelFollowUpsFile)
+                .filter(Input.STANDARD_INPUT::equals)
+                .count()
+            <= 1,
+        "only one of --follow-ups, --failure-follow-ups and --cancel-follow-ups can read standard input");
     CreateGroupRequest.Builder request =
         CreateGroupRequest.newBuilder()
             .setGroup(group)

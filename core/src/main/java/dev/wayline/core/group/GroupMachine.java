@@ -108,11 +108,19 @@ final class GroupMachine {
     }
     loadTally(memberKey, tally);
     root.getTable().putResident(memberKey, Entry.newBuilder().setGroupTally(tally).build());
-    recordFailure(GroupRules.findFailureReason(known, tally, root.getNumberFloor()));
+    recordFailure(tally.getRemovalReason());
     if (getEntry().getDeadlineMs() < root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS) {
       putGroup(getGroup());
     }
     startRoundIfNeeded();
+  }
+
+  /** No count can prove that a rollback has lost none of the group's enqueues or members. */
+  void failIfRecovered() {
+    if (!getGroup().hasFinalCounts()
+        && getGroup().getRecoveryGeneration() != root.getFormat().getRecoveryGeneration()) {
+      recordFailure(GroupRules.LOSS_REASON);
+    }
   }
 
   /** Keeps the first reason. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupRules {
   static final String CANCEL_REASON = "The group was cancelled";
   static final String IDLE_REASON = "The group was open, empty and unchanged for 14 days";
-  static final String LOSS_REASON = "A rollback of the store lost messages of the group";
+  static final String LOSS_REASON =
+      "The bucket was recovered after a rollback, which can have lost messages of the group";
   private static final String REMOVAL_REASON =
       "Messages of the group were removed, or a group that it waits for did not finish";
 
@@ -112,23 +113,6 @@ public final class GroupRules {
     }
     return new Continue(
         group.toBuilder().setIsAnnounced(getMemberPhase(group) == announced.getPhase()).build());
-  }
-
-  /**
-   * Returns why the group fails, if the change from {@code known} to {@code tally} shows that. Only
-   * a rollback lowers a member's added count, and later additions must not hide that.
-   */
-  static String findFailureReason(@Nullable GroupTally known, GroupTally tally, long numberFloor) {
-    if (known == null) {
-      return tally.getRemovalReason();
-    }
-    long addedCount =
-        predatesRecovery(known, numberFloor)
-                && !predatesRecovery(tally, numberFloor)
-                && tally.hasRecoveredAddedCount()
-            ? tally.getRecoveredAddedCount()
-            : tally.getCounts().getAddedCount();
-    return addedCount < known.getCounts().getAddedCount() ? LOSS_REASON : tally.getRemovalReason();
   }
 
   /** Returns whether the last change of {@code tally} was before the last recovery. */

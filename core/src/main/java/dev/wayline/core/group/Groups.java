@@ -75,6 +75,7 @@ public final class Groups implements StateMachine {
       GroupTally tally = row.getEntry().getGroupTally();
       requireNonNull(machines.get(tally.getGroup())).loadTally(row.getKey(), tally);
     }
+    machines.values().forEach(GroupMachine::failIfRecovered);
     machines.values().forEach(GroupMachine::startRoundIfNeeded);
     onOwnersChanged(member -> !member.equals(root.getId()));
   }
@@ -123,6 +124,14 @@ public final class Groups implements StateMachine {
     if (command.hasJoinGroup()) {
       addMember(call, machine, ended);
     } else if (command.hasCreateGroup() && machine == null && ended == null) {
+      if (root.getStorage()
+          .featureLevel()
+          .isActivationPending(root.getLoop().getMonotonicMillis())) {
+        // The group would never be inherited, although every server has been upgraded.
+        call.sendFailure(
+            FailureCode.UNAVAILABLE, "must wait for the activation of feature level 4");
+        return;
+      }
       tallies.joinGroups(
           GroupIds.toMember(command.getGroup()),
           command.getCreateGroup().getHeldGroupsList(),
@@ -211,6 +220,7 @@ public final class Groups implements StateMachine {
             .setIsAnnounced(true)
             .setFingerprint(create.getFingerprint())
             .setIsInherited(root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5))
+            .setRecoveryGeneration(root.getFormat().getRecoveryGeneration())
             .setHasFailureBatches(create.getHasFailureBatches())
             .setHasCancelBatches(create.getHasCancelBatches())
             .addAllHeldGroups(create.getHeldGroupsList());

@@ -69,7 +69,6 @@ public final class Tallies {
     final RowKey key;
     final RootId home;
     final GroupTally.Builder state;
-    final long initialAddedCount;
 
     /** Whether a rollback may have lost the group at its home, and freed its name. */
     boolean predatesRecovery;
@@ -78,7 +77,6 @@ public final class Tallies {
       key = GroupIds.toRowKey(RowKind.GROUP_TALLY, stored);
       home = GroupIds.getHome(format, stored.getGroup());
       state = stored.toBuilder();
-      initialAddedCount = stored.getCounts().getAddedCount();
     }
   }
 
@@ -393,10 +391,6 @@ public final class Tallies {
   }
 
   private GroupTally saveRevision(Tally tally) {
-    if (tally.state.getRevision() < root.getNumberFloor()
-        && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
-      tally.state.setRecoveredAddedCount(tally.initialAddedCount);
-    }
     tally.state.setRevision(Math.max(tally.state.getRevision(), root.getNumberFloor()) + 1);
     GroupTally saved = putRow(tally);
     root.afterCommit(() -> reporter.reportTally(tally.home, tally.key, saved));

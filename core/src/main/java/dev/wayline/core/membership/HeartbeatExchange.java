@@ -387,6 +387,7 @@ final class HeartbeatExchange {
   /** Adopts the sender's active level, and returns whether both servers support the higher one. */
   private boolean tryMatchFeatureLevel(Heartbeat heartbeat) {
     FeatureLevel level = storage.featureLevel();
+    level.recordPeer(heartbeat.getMaxFeatureLevel(), storage.loop().getMonotonicMillis());
     return level.tryActivate(heartbeat.getFeatureLevel())
         && level.getActiveLevel() <= heartbeat.getMaxFeatureLevel();
   }

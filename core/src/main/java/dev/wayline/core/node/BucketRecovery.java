@@ -94,6 +94,7 @@ public final class BucketRecovery {
             ClockChecks.selectEarlierMillis(loop.getWallMillis(), store.getWallMillis())));
     if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
       recovered
+          .setRecoveryGeneration(generation)
           .clearEarlierBucketIds()
           .addEarlierBucketIds(format.getBucketId())
           .addAllEarlierBucketIds(

@@ -21,10 +21,14 @@ public final class FeatureLevel {
 
   public static final int LATEST = RELEASE_0_5;
 
+  /** Five heartbeat intervals. */
+  private static final long OLDER_PEER_TIMEOUT_MILLIS = 1000;
+
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevel.class);
 
   private final int maxLevel;
   private final AtomicInteger activeLevel = new AtomicInteger(OLDEST);
+  private volatile long olderPeerDeadlineMillis = Long.MIN_VALUE;
 
   /** {@code maxLevel} is below {@link #LATEST} only where a test imitates an earlier release. */
   public FeatureLevel(int maxLevel) {
@@ -33,6 +37,18 @@ public final class FeatureLevel {
 
   public boolean isActive(int level) {
     return activeLevel.get() >= level;
+  }
+
+  /** Returns whether no running peer is older than this server, whose level is not active yet. */
+  public boolean isActivationPending(long monotonicMillis) {
+    return !isActive(maxLevel) && monotonicMillis > olderPeerDeadlineMillis;
+  }
+
+  /** Notes a heartbeat of a peer that supports up to {@code peerMaxLevel}. */
+  public void recordPeer(int peerMaxLevel, long monotonicMillis) {
+    if (peerMaxLevel < maxLevel) {
+      olderPeerDeadlineMillis = monotonicMillis + OLDER_PEER_TIMEOUT_MILLIS;
+    }
   }
 
   public int getActiveLevel() {

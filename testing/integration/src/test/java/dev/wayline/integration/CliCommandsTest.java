@@ -262,6 +262,10 @@ class CliCommandsTest extends CliFixture {
         create_group purged 2>&1 | grep 'a rerun needs a new name'
         """);
     shell.assertFailure(
+        "wayline group create twice --follow-ups - --failure-follow-ups - <finished",
+        2,
+        "only one of");
+    shell.assertFailure(
         "wayline queue enqueue parts body --group purged --unique-id part", 2, "\"skipped\"");
   }
 

@@ -101,7 +101,7 @@ final class GroupLifetimeTest {
     script.startConsumer();
     script.scheduler.runForMillis(5_000);
     assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup().getState())
-        .isEqualTo("finished");
+        .isEqualTo(isHomeLost ? "finished" : "failed");
   }
 
   @ParameterizedTest

@@ -119,12 +119,35 @@ final class GroupUpgradeTest {
         .contains("unique_id \"a\"", "before feature level 4");
   }
 
+  @Test
+  void groupThatIsCreatedAsSoonAsEveryServerIsUpgradedIsInherited() {
+    restartWithLatestRelease();
+    var creation = groups.newPlainGroup("new");
+    script.scheduler.runForMillis(3_000);
+    for (int attemptCount = 0;
+        script.sendUnrecorded(Request.newBuilder().setCreateGroup(creation)).hasFailure();
+        attemptCount++) {
+      assertThat(attemptCount).isLessThan(90);
+      script.scheduler.runForMillis(1_000);
+    }
+    script.scheduler.runForMillis(90_000);
+    groups.enqueueTasks("new", "");
+
+    groups.completeTask(groups.dequeueTask(), groups.newFollowUp(QUEUE));
+
+    assertThat(groups.dequeueTask().getGroup()).isEqualTo("new");
+  }
+
   private void upgradeServers() {
+    restartWithLatestRelease();
+    script.scheduler.runForMillis(90_000);
+  }
+
+  private void restartWithLatestRelease() {
     for (String address : script.cluster.getScenario().getAddresses()) {
       script.cluster.setMaxFeatureLevel(address, FeatureLevel.LATEST);
     }
     script.cluster.killAllServers();
     script.cluster.startAllServers();
-    script.scheduler.runForMillis(90_000);
   }
 }
