@@ -16,7 +16,9 @@
   <modules>
     <module>api</module>
     <module>core</module>
+    <module>transport</module>
     <module>store-s3</module>
+    <module>backup</module>
     <module>testing/store-simulator</module>
     <module>server</module>
     <module>clients/java</module>
@@ -136,7 +138,17 @@
       </dependency>
       <dependency>
         <groupId>dev.wayline</groupId>
+        <artifactId>wayline-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.wayline</groupId>
         <artifactId>wayline-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.wayline</groupId>
+        <artifactId>wayline-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

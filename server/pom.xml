@@ -20,7 +20,15 @@
     </dependency>
     <dependency>
       <groupId>dev.wayline</groupId>
+      <artifactId>wayline-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.wayline</groupId>
       <artifactId>wayline-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-backup</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -37,7 +37,7 @@
     </dependency>
     <dependency>
       <groupId>dev.wayline</groupId>
-      <artifactId>wayline-store</artifactId>
+      <artifactId>wayline-backup</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

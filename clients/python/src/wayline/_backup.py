@@ -4,7 +4,7 @@ that handler is overdue.
 Each worker loop has a slot of shared memory with four records. The worker writes the renewal of its
 present task, and its open call that can deliver a task. The backup process writes the expiry that
 it last obtained, and its claim of an open call, whose delivery it then refunds. See
-journal/python-client.md and journal/bug-python-gil-sibling-loop.md.
+journal/decisions/python-client.md and journal/bugs/python/python-gil-sibling-loop.md.
 """
 
 import contextlib

@@ -75,7 +75,7 @@ class Renewer:
 
     Past `expires_at` the lease is suspended: renewal continues, and a success resumes it. An
     application that may have seen the lapse may have given up its job, so its lease is lost
-    instead. See journal/lease-suspension.md.
+    instead. See journal/decisions/lease-suspension.md.
     """
 
     def __init__(

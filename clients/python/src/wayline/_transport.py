@@ -156,7 +156,7 @@ class Endpoint:
     """One address and the idle connections to it. It has no lock for `fork` to copy while held.
 
     The address can be a load balancer or a name of several servers, so a new connection is also the
-    way to leave a bad server. See journal/leaving-a-bad-server.md.
+    way to leave a bad server. See journal/decisions/leaving-a-bad-server.md.
     """
 
     def __init__(

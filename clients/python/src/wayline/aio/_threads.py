@@ -1,4 +1,4 @@
-"""Runs the blocking client's calls on threads. See journal/python-client.md."""
+"""Runs the blocking client's calls on threads. See journal/decisions/python-client.md."""
 
 import asyncio
 import concurrent.futures

@@ -4,7 +4,7 @@ import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.ContendedLease;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ServerStatus;
-import dev.wayline.core.queue.QueueCounts;
+import dev.wayline.core.queue.admin.QueueCounts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

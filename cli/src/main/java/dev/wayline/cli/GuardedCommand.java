@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This process can be killed or frozen, so a watchdog process holds the lease's deadline. The
  * deadline is absolute, because a duration would be too long after a pause before its transmission.
- * If both are killed, the {@link SessionKiller} remains. See journal/process-group-kill.md.
+ * If both are killed, the {@link SessionKiller} remains. See
+ * journal/decisions/process-group-kill.md.
  */
 final class GuardedCommand implements AutoCloseable {
   /** The command was killed through no fault of its own. */

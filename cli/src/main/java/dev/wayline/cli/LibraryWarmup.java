@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * Initializes Netty, gRPC and protobuf on other threads while picocli builds its model. See
- * journal/cli-startup.md.
+ * journal/decisions/cli-startup.md.
  *
  * <p>Two threads that initialize a cycle of classes can deadlock, so each library has one thread,
  * and the command starts only after {@link #awaitEnd}.

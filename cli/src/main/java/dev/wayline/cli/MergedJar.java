@@ -21,7 +21,8 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Writes the one jar from which the launcher runs the client commands. Opening a hundred jars is
- * slow, and the class cache leaves out picocli's Java 5 class files. See journal/cli-startup.md.
+ * slow, and the class cache leaves out picocli's Java 5 class files. See
+ * journal/decisions/cli-startup.md.
  */
 final class MergedJar {
   private static final ClassFileVersion CACHEABLE_VERSION =

@@ -20,7 +20,7 @@ import com.google.protobuf.util.JsonFormat;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
-import dev.wayline.core.lane.MessageTraits;
+import dev.wayline.core.queue.storage.MessageTraits;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;

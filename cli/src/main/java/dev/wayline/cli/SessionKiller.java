@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * I/O event. Whichever end is closed first is such an event for the other.
  *
  * <p>The kernel continues a stopped group whose parent exits, so newer groups are always killed
- * first. See journal/process-group-kill.md.
+ * first. See journal/decisions/process-group-kill.md.
  */
 final class SessionKiller implements AutoCloseable {
   private record Pipe(int lowerDescriptor, int higherDescriptor) {}

@@ -29,7 +29,8 @@ import java.util.function.Consumer;
 
 /**
  * The run from which the launcher records its ahead-of-time class cache. It calls a stub server in
- * this process, so that the cache covers whole calls without a cluster. See journal/cli-startup.md.
+ * this process, so that the cache covers whole calls without a cluster. See
+ * journal/decisions/cli-startup.md.
  */
 class StartupTraining extends WaylineGrpc.WaylineImplBase {
   private static final List<String> COMMANDS =

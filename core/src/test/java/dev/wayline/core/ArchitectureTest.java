@@ -20,6 +20,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The deterministic simulation is only valid while the core gets everything through its ports. */
 class ArchitectureTest {
@@ -60,6 +62,32 @@ class ArchitectureTest {
     slices().matching("dev.wayline.core.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
+  /** Each row is a package, and the subpackages of its parent that it may import. */
+  @ParameterizedTest
+  @CsvSource({
+    "queue, storage, ''",
+    "queue, scaling, storage",
+    "queue, partition, storage|scaling",
+    "queue, relay, storage|scaling|partition",
+    "queue, delivery, storage|scaling|partition|relay",
+    "queue, enqueue, storage|scaling|partition|relay|delivery",
+    "queue, admin, storage|scaling|partition|relay|delivery",
+    "cluster, placement, ''",
+    "cluster, health, placement",
+    "cluster, membership, placement|health"
+  })
+  void subpackageImportsOnlyLowerLayers(String parent, String subpackage, String allowedNames) {
+    String prefix = "dev.wayline.core." + parent + ".";
+    noClasses()
+        .that()
+        .resideInAPackage(prefix + subpackage)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            Pattern.quote(prefix) + "(?!(" + subpackage + "|" + allowedNames + ")\\.).*")
+        .check(CLASSES);
+  }
+
   @Test
   void classesHaveNoCycles() {
     slices().assignedFrom(new SourceFiles()).should().beFreeOfCycles().check(CLASSES);
@@ -88,7 +116,7 @@ class ArchitectureTest {
     Pattern check =
         Pattern.compile(
             "RELEASE_0_[1-3]|(isActive\\(|[<>=]=?)\\s*FeatureLevel\\.(RELEASE_0_4|OLDEST)|(isActive\\(|Level\\(\\)\\s*[<>=]=?)\\s*\\d");
-    for (String module : List.of("core", "store-s3", "server", "cli")) {
+    for (String module : List.of("core", "transport", "store-s3", "backup", "server", "cli")) {
       try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           if (!file.toString().contains("/migration/")) {

@@ -2,14 +2,14 @@ package dev.wayline.server;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.membership.Membership;
+import dev.wayline.backup.BucketBackup;
+import dev.wayline.backup.Progress;
+import dev.wayline.core.cluster.membership.Membership;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
-import dev.wayline.store.FutureStore;
 import dev.wayline.store.StoreConfig;
-import dev.wayline.store.backup.BucketBackup;
-import dev.wayline.store.backup.Progress;
+import dev.wayline.transport.FutureStore;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
-import dev.wayline.store.NettyTransport;
 import dev.wayline.store.ProbeResult;
 import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreOptions;
 import dev.wayline.store.StoreProbe;
 import dev.wayline.store.StoreRisk;
+import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import java.util.Set;
 import java.util.concurrent.Callable;

@@ -8,7 +8,7 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.proto.RootVersion;
-import dev.wayline.store.FutureStore;
+import dev.wayline.transport.FutureStore;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

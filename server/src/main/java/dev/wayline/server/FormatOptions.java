@@ -9,7 +9,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
-import dev.wayline.store.FutureStore;
+import dev.wayline.transport.FutureStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

@@ -9,7 +9,7 @@ import dev.wayline.server.connection.ConnectionManager;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Tls;
-import dev.wayline.store.NettyTransport;
+import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;

@@ -3,14 +3,14 @@ package dev.wayline.server;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.backup.BackupException;
+import dev.wayline.backup.KeyIndexReset;
+import dev.wayline.backup.ReferenceCheck;
 import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
-import dev.wayline.store.FutureStore;
-import dev.wayline.store.backup.BackupException;
-import dev.wayline.store.backup.KeyIndexReset;
-import dev.wayline.store.backup.ReferenceCheck;
+import dev.wayline.transport.FutureStore;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;

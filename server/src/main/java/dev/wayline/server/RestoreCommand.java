@@ -1,13 +1,13 @@
 package dev.wayline.server;
 
+import dev.wayline.backup.BucketRestore;
+import dev.wayline.backup.Progress;
 import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.proto.Format;
-import dev.wayline.store.FutureStore;
 import dev.wayline.store.StoreConfig;
-import dev.wayline.store.backup.BucketRestore;
-import dev.wayline.store.backup.Progress;
+import dev.wayline.transport.FutureStore;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,13 @@ package dev.wayline.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.backup.BackupException;
+import dev.wayline.backup.Progress;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
-import dev.wayline.store.FutureStore;
 import dev.wayline.store.StandaloneStore;
 import dev.wayline.store.StoreConfig;
-import dev.wayline.store.backup.BackupException;
-import dev.wayline.store.backup.Progress;
+import dev.wayline.transport.FutureStore;
 import java.io.PrintWriter;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

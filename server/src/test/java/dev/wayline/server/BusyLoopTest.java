@@ -9,7 +9,7 @@ import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
 import dev.wayline.api.v1.WaylineGrpc;
-import dev.wayline.store.NettyTransport;
+import dev.wayline.transport.NettyTransport;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoopGroup;

@@ -7,7 +7,7 @@ import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.SecurityConfig;
-import dev.wayline.store.NettyTransport;
+import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.core.port.TransferMemory;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.SecurityConfig;
-import dev.wayline.store.NettyTransport;
+import dev.wayline.transport.NettyTransport;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;

@@ -1,5 +1,6 @@
 package dev.wayline.store;
 
+import dev.wayline.transport.DescriptorBudget;
 import java.util.function.IntSupplier;
 
 /**

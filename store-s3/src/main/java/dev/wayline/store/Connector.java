@@ -1,5 +1,6 @@
 package dev.wayline.store;
 
+import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -114,9 +114,7 @@ public final class DoctorCommand implements Callable<Integer> {
           new StoreMeasurement(standalone.getStore(), objects, index, notFoundTimeout)
               .measureOperations());
       String name = objects.createName(objects.selectShard(index, 0));
-      standalone
-          .getStore()
-          .fetchWriteHeaders(name)
+      S3Queries.fetchWriteHeaders(standalone.getStore(), name)
           .join()
           .map(BucketSettings::listWarnings)
           .ifPresent(warnings::addAll);

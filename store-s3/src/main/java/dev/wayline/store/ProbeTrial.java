@@ -8,6 +8,7 @@ import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.store.ProbeEvidence.Check;
+import dev.wayline.transport.FutureStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

@@ -25,7 +25,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
  * Signs requests to one endpoint with Signature Version 4 and an unsigned payload. Not thread-safe.
  *
  * <p>The SDK's signer gives the same signatures, which a test checks, at twice the CPU time; see
- * journal/s3-client.md.
+ * journal/decisions/s3-client.md.
  */
 final class RequestSigner {
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";

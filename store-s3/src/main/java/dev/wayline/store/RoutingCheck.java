@@ -9,6 +9,7 @@ import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.transport.FutureStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each endpoint has two objects that are created once: a random ID, and the routing table from
  * each hexadecimal digit to an ID. No URL is stored, so addresses may change, and gateways to the
- * same data have the same ID. See journal/store-routing.md.
+ * same data have the same ID. See journal/decisions/store-routing.md.
  */
 public final class RoutingCheck {
   /** The prefix of the objects. They are text, without the envelope of the core's objects. */

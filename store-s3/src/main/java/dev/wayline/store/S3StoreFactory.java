@@ -1,6 +1,8 @@
 package dev.wayline.store;
 
 import dev.wayline.core.port.ObjectStore;
+import dev.wayline.transport.DescriptorBudget;
+import dev.wayline.transport.FutureStore;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

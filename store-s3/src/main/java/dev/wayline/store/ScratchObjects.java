@@ -8,6 +8,7 @@ import dev.wayline.core.port.ObjectStore.Deleted;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.transport.FutureStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -2,6 +2,8 @@ package dev.wayline.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.wayline.transport.FutureStore;
+import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 

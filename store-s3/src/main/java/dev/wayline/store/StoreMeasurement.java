@@ -14,6 +14,7 @@ import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.transport.FutureStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

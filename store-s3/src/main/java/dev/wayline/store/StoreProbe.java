@@ -8,6 +8,7 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
+import dev.wayline.transport.FutureStore;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,7 +131,7 @@ public final class StoreProbe {
     boolean isQuorumHidden = false;
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      OptionalInt quorum = store.fetchMinioWriteQuorum(name).join();
+      OptionalInt quorum = S3Queries.fetchMinioWriteQuorum(store, name).join();
       if (quorum.equals(OptionalInt.of(S3ObjectStore.UNKNOWN_QUORUM))) {
         // A proxy's refusal can be transient, such as HTTP 429.
         isQuorumHidden = true;
@@ -158,7 +159,7 @@ public final class StoreProbe {
   private ProbeResult addRisks(int endpointIndex, Safe trialResult) {
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      Optional<HttpHeaders> headers = store.fetchWriteHeaders(name).join();
+      Optional<HttpHeaders> headers = S3Queries.fetchWriteHeaders(store, name).join();
       if (headers.isPresent()) {
         return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(headers.get()));
       }

@@ -6,6 +6,7 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.transport.DescriptorBudget;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

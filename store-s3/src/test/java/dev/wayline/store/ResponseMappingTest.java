@@ -23,6 +23,7 @@ import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.transport.FutureStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.transport.FutureStore;
+import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContextBuilder;

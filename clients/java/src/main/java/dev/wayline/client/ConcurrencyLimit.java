@@ -2,7 +2,7 @@ package dev.wayline.client;
 
 /**
  * A congestion window that follows the latency, as in TCP Vegas. It grows until calls take {@link
- * #MAX_QUEUEING_MILLIS} longer than they did at best. See journal/tenant-flood.md.
+ * #MAX_QUEUEING_MILLIS} longer than they did at best. See journal/decisions/tenant-flood.md.
  */
 final class ConcurrencyLimit {
   static final int MIN_LIMIT = 64;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The address can be a load balancer or a name of several servers. A <i>candidate</i> is a
  * further connection that replaces the present one if it reaches a better server. See
- * journal/leaving-a-bad-server.md.
+ * journal/decisions/leaving-a-bad-server.md.
  */
 final class Endpoint {
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Slows a worker whose tasks keep failing. It would otherwise take most of a queue's messages,
- * because failing is faster than working. Thread-safe. See journal/bad-workers.md.
+ * because failing is faster than working. Thread-safe. See journal/decisions/bad-workers.md.
  */
 public final class FailureBackoff {
   private static final int FAILURES_BEFORE_PAUSE = 3;

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Saves a busy client's calls the forward to their owner. It uses only connections that are ready,
  * to configured endpoints, so no call waits for it. Confined to the event loop. See
- * journal/owner-routing.md.
+ * journal/decisions/owner-routing.md.
  */
 final class OwnerRouter {
   private static final Request TABLE_REQUEST =

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Past {@code validUntilNanos} the lease is suspended: renewal continues, and a success resumes
  * it. A holder that may have seen the lapse may have given up its job, so its lease is lost
- * instead. See journal/lease-suspension.md.
+ * instead. See journal/decisions/lease-suspension.md.
  */
 final class Renewer {
   private enum Phase {

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 /**
  * The calls of one loop that wait for one resource: CPU time, store requests, memory or a slot on a
  * partition. It is the admission policy for all of them: urgent calls get most of the starts, and
- * within a priority the flows take equal turns. See journal/admission.md.
+ * within a priority the flows take equal turns. See journal/decisions/admission.md.
  */
 public final class AdmissionQueue {
   private static final long POLL_INTERVAL_MILLIS = 2;
@@ -54,25 +54,29 @@ public final class AdmissionQueue {
    * Queues a call for {@link #startCalls}. {@code tryStart} returns false, and does nothing, if the
    * resource is not available.
    */
-  public Cancellable addCall(Demand demand, BooleanSupplier tryStart) {
-    WaitingCall call = new WaitingCall(demand, tryStart);
-    getQueue(demand).addLast(call);
+  public Cancellable addCall(AdmissionClass admissionClass, BooleanSupplier tryStart) {
+    WaitingCall call = new WaitingCall(admissionClass, tryStart);
+    getQueue(admissionClass).addLast(call);
     return call;
   }
 
   /** Queues a call that {@code onTimeout} ends unless it starts within {@code timeoutMillis}. */
   public void addCall(
-      Demand demand, BooleanSupplier tryStart, long timeoutMillis, Runnable onTimeout) {
-    getQueue(demand).addLast(new TimedCall(demand, tryStart, timeoutMillis, onTimeout));
+      AdmissionClass admissionClass,
+      BooleanSupplier tryStart,
+      long timeoutMillis,
+      Runnable onTimeout) {
+    getQueue(admissionClass)
+        .addLast(new TimedCall(admissionClass, tryStart, timeoutMillis, onTimeout));
   }
 
   /** Starts a call at once if none is waiting. Otherwise it queues the call and polls. */
-  public Cancellable submitCall(Demand demand, BooleanSupplier tryStart) {
+  public Cancellable submitCall(AdmissionClass admissionClass, BooleanSupplier tryStart) {
     if (isEmpty() && tryStart.getAsBoolean()) {
       return Cancellable.NONE;
     }
     pollUntilEmpty();
-    return addCall(demand, tryStart);
+    return addCall(admissionClass, tryStart);
   }
 
   /** Starts calls until one finds the resource unavailable, or they have used {@code maxCost}. */
@@ -84,9 +88,9 @@ public final class AdmissionQueue {
         next.calls.restoreNext(call);
         return;
       }
-      remainingCost -= call.demand.cost();
+      remainingCost -= call.admissionClass.cost();
       virtualTime = next.virtualTime;
-      next.virtualTime += (long) next.costFactor * call.demand.cost();
+      next.virtualTime += (long) next.costFactor * call.admissionClass.cost();
     }
   }
 
@@ -106,11 +110,11 @@ public final class AdmissionQueue {
     }
   }
 
-  private FairQueue<WaitingCall> getQueue(Demand demand) {
-    if (demand.priority() != Priority.NORMAL) {
+  private FairQueue<WaitingCall> getQueue(AdmissionClass admissionClass) {
+    if (admissionClass.priority() != Priority.NORMAL) {
       return urgentCalls.calls;
     }
-    return demand.isPoll() ? polls.calls : normalCalls.calls;
+    return admissionClass.isPoll() ? polls.calls : normalCalls.calls;
   }
 
   private ServiceClass selectClass() {
@@ -128,7 +132,7 @@ public final class AdmissionQueue {
 
   /** Stride scheduling: the class with the lowest {@code virtualTime} starts the next call. */
   private static final class ServiceClass {
-    final FairQueue<WaitingCall> calls = new FairQueue<>(call -> call.demand);
+    final FairQueue<WaitingCall> calls = new FairQueue<>(call -> call.admissionClass);
     final int costFactor;
     long virtualTime;
 
@@ -138,11 +142,11 @@ public final class AdmissionQueue {
   }
 
   private class WaitingCall implements Cancellable {
-    final Demand demand;
+    final AdmissionClass admissionClass;
     private final BooleanSupplier tryStart;
 
-    WaitingCall(Demand demand, BooleanSupplier tryStart) {
-      this.demand = demand;
+    WaitingCall(AdmissionClass admissionClass, BooleanSupplier tryStart) {
+      this.admissionClass = admissionClass;
       this.tryStart = tryStart;
     }
 
@@ -163,7 +167,7 @@ public final class AdmissionQueue {
 
     @Override
     public void cancel() {
-      getQueue(demand).removeElement(this);
+      getQueue(admissionClass).removeElement(this);
     }
   }
 
@@ -172,8 +176,12 @@ public final class AdmissionQueue {
     private final long queuedMillis = loop.getMonotonicMillis();
     private final Cancellable timer;
 
-    TimedCall(Demand demand, BooleanSupplier tryStart, long timeoutMillis, Runnable onTimeout) {
-      super(demand, tryStart);
+    TimedCall(
+        AdmissionClass admissionClass,
+        BooleanSupplier tryStart,
+        long timeoutMillis,
+        Runnable onTimeout) {
+      super(admissionClass, tryStart);
       timer =
           loop.schedule(
               Math.max(0, timeoutMillis),

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * Decides when one loop starts a request or a command. Calls start only during a time slice, and
  * the next slice begins after the loop has polled its sockets and run its other tasks. An overload
  * therefore accumulates here, where it delays neither renewals nor calls that have started. On a
- * loop that keeps up, the slices overlap and no call waits. See journal/admission.md.
+ * loop that keeps up, the slices overlap and no call waits. See journal/decisions/admission.md.
  */
 public final class CallScheduler {
   private static final long SLICE_MILLIS = 20;
@@ -20,14 +20,14 @@ public final class CallScheduler {
 
   /**
    * Another tenant's call waits for a slice at each of its hops, so a flood gets shorter slices and
-   * steps. In a general overload those would cost goodput. See journal/tenant-flood.md.
+   * steps. In a general overload those would cost goodput. See journal/decisions/tenant-flood.md.
    */
   private static final int FLOOD_DIVISOR = 5;
 
   private final Loop loop;
   private final Counters counters;
   private final AdmissionQueue waitingCalls;
-  private final FloodDetector floodDetector = new FloodDetector();
+  private final HeavyHitterDetector heavyHitterDetector = new HeavyHitterDetector();
   private long sliceEndMillis;
   private boolean isNextSliceScheduled;
   private boolean isStartingCalls;
@@ -50,8 +50,9 @@ public final class CallScheduler {
   }
 
   /** Runs {@code start} in its turn, or {@code onTimeout} after the demand's maximum delay. */
-  public void queueCall(Demand demand, long elapsedMillis, Runnable start, Runnable onTimeout) {
-    floodDetector.recordCall(demand);
+  public void queueCall(
+      AdmissionClass admissionClass, long elapsedMillis, Runnable start, Runnable onTimeout) {
+    heavyHitterDetector.recordCall(admissionClass);
     long queuedMillis = loop.getMonotonicMillis();
     BooleanSupplier tryStart =
         () -> {
@@ -60,7 +61,8 @@ public final class CallScheduler {
           start.run();
           return true;
         };
-    waitingCalls.addCall(demand, tryStart, demand.maxDelayMillis() - elapsedMillis, onTimeout);
+    waitingCalls.addCall(
+        admissionClass, tryStart, admissionClass.maxDelayMillis() - elapsedMillis, onTimeout);
   }
 
   private boolean hasWaitingCalls() {
@@ -68,7 +70,7 @@ public final class CallScheduler {
   }
 
   private int getDivisor() {
-    return hasWaitingCalls() && floodDetector.isFlooded() ? FLOOD_DIVISOR : 1;
+    return hasWaitingCalls() && heavyHitterDetector.isFlooded() ? FLOOD_DIVISOR : 1;
   }
 
   private void startSlice() {

@@ -16,7 +16,7 @@ import java.util.function.Function;
 final class FairQueue<T> {
   private static final int TURN_COST = 32;
 
-  private final Function<T, Demand> getDemand;
+  private final Function<T, AdmissionClass> getAdmissionClass;
 
   /** In the order of their turns. None is empty. */
   private final SequencedMap<Object, Flow<T>> flows = new LinkedHashMap<>();
@@ -28,8 +28,8 @@ final class FairQueue<T> {
     int remainingCost = TURN_COST;
   }
 
-  FairQueue(Function<T, Demand> getDemand) {
-    this.getDemand = getDemand;
+  FairQueue(Function<T, AdmissionClass> getAdmissionClass) {
+    this.getAdmissionClass = getAdmissionClass;
   }
 
   int getElementCount() {
@@ -41,7 +41,7 @@ final class FairQueue<T> {
   }
 
   void addLast(T element) {
-    getFlow(getDemand.apply(element)).elements.add(element);
+    getFlow(getAdmissionClass.apply(element)).elements.add(element);
     elementCount++;
   }
 
@@ -54,24 +54,24 @@ final class FairQueue<T> {
       first = requireNonNull(flows.firstEntry());
     }
     T element = first.getValue().elements.getFirst();
-    first.getValue().remainingCost -= getDemand.apply(element).cost();
+    first.getValue().remainingCost -= getAdmissionClass.apply(element).cost();
     removeElement(element);
     return element;
   }
 
   /** Reverts the {@link #removeNext} that returned {@code element}. */
   void restoreNext(T element) {
-    Demand demand = getDemand.apply(element);
-    Flow<T> flow = getFlow(demand);
+    AdmissionClass admissionClass = getAdmissionClass.apply(element);
+    Flow<T> flow = getFlow(admissionClass);
     flow.elements.addFirst(element);
-    flow.remainingCost = Math.min(TURN_COST, flow.remainingCost + demand.cost());
-    flows.putFirst(demand.flow(), flow);
+    flow.remainingCost = Math.min(TURN_COST, flow.remainingCost + admissionClass.cost());
+    flows.putFirst(admissionClass.flow(), flow);
     elementCount++;
   }
 
   /** Does nothing if {@code element} is not queued. */
   void removeElement(T element) {
-    Object flowKey = getDemand.apply(element).flow();
+    Object flowKey = getAdmissionClass.apply(element).flow();
     Flow<T> flow = flows.get(flowKey);
     if (flow != null && flow.elements.remove(element)) {
       elementCount--;
@@ -81,7 +81,7 @@ final class FairQueue<T> {
     }
   }
 
-  private Flow<T> getFlow(Demand demand) {
-    return flows.computeIfAbsent(demand.flow(), _ -> new Flow<>());
+  private Flow<T> getFlow(AdmissionClass admissionClass) {
+    return flows.computeIfAbsent(admissionClass.flow(), _ -> new Flow<>());
   }
 }

@@ -216,12 +216,13 @@ public final class CatalogMachine implements StateMachine {
     root.confirmReply(
         call,
         () ->
-            announcer.confirmSpan(
+            announcer.confirmIndexLimit(
                 next, () -> call.sendReply(reply.build()), () -> failAsUnavailable(call)));
   }
 
   private static Outcome describeResult(Command command, QueueEntry queue) {
-    Outcome.Builder result = Outcome.newBuilder().setSpan(queue.getSpan());
+    Outcome.Builder result =
+        Outcome.newBuilder().setPartitionIndexLimit(queue.getPartitionIndexLimit());
     return (command.hasConfigureQueue() ? result.setSettings(queue.getSettings()) : result).build();
   }
 
@@ -265,7 +266,7 @@ public final class CatalogMachine implements StateMachine {
   private static @Nullable Entry toEntry(Format format, RowKind kind, QueueEntry queue) {
     boolean hasRow =
         kind == RowKind.ROOT_QUEUE
-            ? queue.getSpan() > 0 && !QueueRoutes.of(format, queue).isInShard(0)
+            ? queue.getPartitionIndexLimit() > 0 && !QueueRoutes.of(format, queue).isInShard(0)
             : queue.getVersion() > 0 && queue.getDeleted() == (kind == RowKind.DELETED_QUEUE);
     return hasRow ? Entry.newBuilder().setQueue(queue).build() : null;
   }

@@ -30,18 +30,21 @@ final class CatalogRules {
                       .setSettings(QueueSettings.newBuilder().setPartitions(1))
                       .setPartitionCount(1));
       case OPEN_PARTITION ->
-          extendSpan(
+          extendIndexLimit(
               queue.toBuilder().setDeleted(false).build(),
               command.getOpenPartition(),
               isSenderCurrent || queue.getDeleted());
-      case EXTEND_SPAN -> extendSpan(queue, command.getExtendSpan(), isSenderCurrent);
+      case EXTEND_INDEX_LIMIT ->
+          extendIndexLimit(queue, command.getExtendIndexLimit(), isSenderCurrent);
       case SET_PARTITION_COUNT ->
           isSenderCurrent && !queue.getDeleted()
               ? buildNext(withCount(queue.toBuilder(), command.getSetPartitionCount()))
               : queue;
       // The sender has closed the partitions at this version, so they are empty until a later one.
-      case REDUCE_SPAN ->
-          isSenderCurrent ? buildNext(queue.toBuilder().setSpan(command.getReduceSpan())) : queue;
+      case REDUCE_INDEX_LIMIT ->
+          isSenderCurrent
+              ? buildNext(queue.toBuilder().setPartitionIndexLimit(command.getReduceIndexLimit()))
+              : queue;
       default -> queue;
     };
   }
@@ -88,16 +91,19 @@ final class CatalogRules {
   }
 
   /** A sender that knows this version is closed at it, and needs a higher one. */
-  private static QueueEntry extendSpan(QueueEntry queue, int index, boolean needsNewVersion) {
-    return needsNewVersion || index >= queue.getSpan()
+  private static QueueEntry extendIndexLimit(QueueEntry queue, int index, boolean needsNewVersion) {
+    return needsNewVersion || index >= queue.getPartitionIndexLimit()
         ? buildNext(
             queue.toBuilder()
-                .setSpan(Ints.max(queue.getSpan(), queue.getPartitionCount(), index + 1)))
+                .setPartitionIndexLimit(
+                    Ints.max(queue.getPartitionIndexLimit(), queue.getPartitionCount(), index + 1)))
         : queue;
   }
 
   private static QueueEntry.Builder withCount(QueueEntry.Builder queue, int count) {
-    return queue.setPartitionCount(count).setSpan(Math.max(queue.getSpan(), count));
+    return queue
+        .setPartitionCount(count)
+        .setPartitionIndexLimit(Math.max(queue.getPartitionIndexLimit(), count));
   }
 
   private static QueueEntry buildNext(QueueEntry.Builder queue) {

@@ -5,7 +5,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.PendingSpan;
+import dev.wayline.core.proto.PendingIndexLimit;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.runtime.CommandSender;
@@ -23,8 +23,9 @@ import java.util.stream.IntStream;
  * Sends the entry of a configured or deleted queue to its partitions, since the client's call can
  * end before it has. Until all of them have committed it, the entry also has a resident row.
  *
- * <p>A larger span is announced too, and leaves the catalog only once partition 0 has committed it.
- * Otherwise a message could be stored outside the span that partition 0 searches.
+ * <p>A larger index limit is announced too, and leaves the catalog only once partition 0 has
+ * committed it. Otherwise a message could be stored outside the index limit that partition 0
+ * searches.
  */
 final class QueueAnnouncer {
   /** Lets the client's call go first, so that a deletion and its purge usually share a commit. */
@@ -49,7 +50,7 @@ final class QueueAnnouncer {
     this.announcedQueues = announcedQueues;
     repeatRemovals();
     for (Row row : root.getTable().listResident(RowKind.QUEUE.toKey())) {
-      markSpanUnconfirmed(row.getEntry().getQueue());
+      markIndexLimitUnconfirmed(row.getEntry().getQueue());
     }
     scheduleRoundIfNeeded();
   }
@@ -60,8 +61,8 @@ final class QueueAnnouncer {
 
   /** Any change replaces a pending entry. Only growth or {@code needsAnnouncement} adds one. */
   void recordChange(RowKey key, QueueEntry previous, QueueEntry queue, boolean needsAnnouncement) {
-    if (queue.getSpan() > previous.getSpan()) {
-      markSpanUnconfirmed(queue);
+    if (queue.getPartitionIndexLimit() > previous.getPartitionIndexLimit()) {
+      markIndexLimitUnconfirmed(queue);
     }
     if (needsAnnouncement
         || unconfirmedVersionsByName.containsKey(queue.getName())
@@ -75,7 +76,7 @@ final class QueueAnnouncer {
    * Runs {@code onConfirmed} once others may learn the committed entry {@code queue}. The callbacks
    * run even if the root has been closed.
    */
-  void confirmSpan(QueueEntry queue, Runnable onConfirmed, Runnable onUnavailable) {
+  void confirmIndexLimit(QueueEntry queue, Runnable onConfirmed, Runnable onUnavailable) {
     if (!unconfirmedVersionsByName.containsKey(queue.getName())) {
       onConfirmed.run();
       return;
@@ -85,8 +86,10 @@ final class QueueAnnouncer {
         // Partition 0 would pass the entry itself on before it has committed it.
         QueueDirectory.newCommand(queue.getName())
             .setUpdateQueue(Command.Empty.getDefaultInstance())
-            .setPendingSpan(
-                PendingSpan.newBuilder().setVersion(queue.getVersion()).setSpan(queue.getSpan())),
+            .setPendingIndexLimit(
+                PendingIndexLimit.newBuilder()
+                    .setVersion(queue.getVersion())
+                    .setPartitionIndexLimit(queue.getPartitionIndexLimit())),
         reply -> {
           if (!reply.hasFailure()) {
             unconfirmedVersionsByName.computeIfPresent(
@@ -101,9 +104,9 @@ final class QueueAnnouncer {
         });
   }
 
-  private void markSpanUnconfirmed(QueueEntry queue) {
+  private void markIndexLimitUnconfirmed(QueueEntry queue) {
     // Every dequeue carries at least version 1.
-    if (queue.getSpan() > 1 && queue.getVersion() > 1) {
+    if (queue.getPartitionIndexLimit() > 1 && queue.getVersion() > 1) {
       unconfirmedVersionsByName.put(queue.getName(), queue.getVersion());
     }
   }
@@ -147,7 +150,7 @@ final class QueueAnnouncer {
   }
 
   private void announceEntry(Row row, Runnable onDone) {
-    confirmSpan(
+    confirmIndexLimit(
         row.getEntry().getQueue(),
         () -> root.getScope().executeTask(() -> updateAllPartitions(row, onDone)),
         () -> root.getScope().executeTask(onDone));
@@ -162,7 +165,7 @@ final class QueueAnnouncer {
             .build();
     QueueRoutes routes = QueueRoutes.of(root.getFormat(), queue);
     Join.<Integer, Reply>runAll(
-        IntStream.range(0, queue.getSpan()).boxed().toList(),
+        IntStream.range(0, queue.getPartitionIndexLimit()).boxed().toList(),
         (index, onReply, _) ->
             sender.sendCommand(routes.getRoot(index), update.toBuilder(), onReply),
         root.getScope()

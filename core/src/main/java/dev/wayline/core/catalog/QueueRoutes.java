@@ -26,8 +26,8 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
     return new QueueRoutes(format, entry, Digests.hashText(entry.getName()));
   }
 
-  /** Returns the span that remains once the retired partitions have drained. */
-  public static int getNeededSpan(QueueEntry queue) {
+  /** Returns the index limit that remains once the retired partitions have drained. */
+  public static int getNeededIndexLimit(QueueEntry queue) {
     return queue.getDeleted() ? 0 : queue.getPartitionCount();
   }
 
@@ -85,7 +85,7 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
 
   /** Returns the roots of the partitions that can hold messages, and are not in shards. */
   public List<RootId> listPartitionRoots() {
-    return IntStream.range(0, entry.getSpan())
+    return IntStream.range(0, entry.getPartitionIndexLimit())
         .filter(index -> !isInShard(index))
         .mapToObj(this::getRoot)
         .toList();
@@ -104,7 +104,7 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
   }
 
   /** Selects the partition that depends on nothing but a request's ID. */
-  public int selectHomeIndex(int requestHash) {
+  public int selectInitialPartition(int requestHash) {
     return selectIndex(entry.getInitialPartitionCount(), requestHash, "");
   }
 

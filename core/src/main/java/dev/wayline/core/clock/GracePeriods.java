@@ -10,7 +10,7 @@ import java.util.List;
  * deadline that had not passed when a stall began waits until the stall's grace period has ended.
  *
  * <p>The grace period grows with the stall, so there is no threshold below which a stall is
- * ignored: even a normal commit is one. Times are monotonic. See journal/expiry-rule.md.
+ * ignored: even a normal commit is one. Times are monotonic. See journal/decisions/expiry-rule.md.
  */
 public final class GracePeriods {
   /** The time that holders need to reconnect and renew after a long stall. */

@@ -19,7 +19,7 @@ import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
-import dev.wayline.core.queue.GroupHolds;
+import dev.wayline.core.queue.delivery.GroupReservations;
 import dev.wayline.core.runtime.Outcomes;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -43,16 +43,16 @@ final class CompleteOperation {
     this.stateOperations = stateOperations;
   }
 
-  void completeTask(Attempt attempt, CompleteRequest request) {
-    attempt.identifyQueueRequest(
+  void completeTask(ClientRequest clientRequest, CompleteRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     checkDigest(request);
     ReceiptOperations.loadRoutes(
-        attempt,
+        clientRequest,
         directory,
         request.getQueue(),
         List.of(request.getReceipt()),
-        queue -> startCompletion(attempt, request, queue));
+        queue -> startCompletion(clientRequest, request, queue));
   }
 
   private static void checkDigest(CompleteRequest request) {
@@ -71,18 +71,21 @@ final class CompleteOperation {
     }
   }
 
-  private void startCompletion(Attempt attempt, CompleteRequest request, QueueRoutes queue) {
+  private void startCompletion(
+      ClientRequest clientRequest, CompleteRequest request, QueueRoutes queue) {
     Receipt receipt = ReceiptOperations.parseReceipt(queue, request.getReceipt());
     if (receipt.getKey().isEmpty()) {
       throw Validation.createInvalid(
           "receipt belongs to a message without a key, which is not a task; use ack");
     }
     FollowUpEncoder followUps =
-        new FollowUpEncoder(attempt, "follow_ups", request.getFollowUpsList());
+        new FollowUpEncoder(clientRequest, "follow_ups", request.getFollowUpsList());
     Command.Complete.Builder complete =
         Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
     NextDequeue next =
-        request.hasNext() ? new NextDequeue(attempt, queue, receipt, request.getNext()) : null;
+        request.hasNext()
+            ? new NextDequeue(clientRequest, queue, receipt, request.getNext())
+            : null;
     Command.Builder command = Command.newBuilder().setKey(receipt.getKey());
     RootId root = RootId.forKey(queue.format(), receipt.getKey());
     Runnable send =
@@ -91,13 +94,13 @@ final class CompleteOperation {
                 directory,
                 encoded -> {
                   command.setComplete(complete.setFollowUps(encoded.toByteString()));
-                  holdGroups(
-                      attempt,
+                  reserveGroups(
+                      clientRequest,
                       queue,
                       receipt,
                       followUps.getGroups(),
                       command.hasNewState(),
-                      onFailure -> sendCompletion(attempt, root, command, next, onFailure));
+                      onFailure -> sendCompletion(clientRequest, root, command, next, onFailure));
                 });
     Consumer<NewState> sendWithState =
         state -> {
@@ -107,7 +110,7 @@ final class CompleteOperation {
     switch (request.getCheckpointCase()) {
       case STATE ->
           stateOperations.stageValue(
-              attempt,
+              clientRequest,
               receipt.getKey(),
               receipt.getToken(),
               /* writeSequence= */ 0,
@@ -122,21 +125,21 @@ final class CompleteOperation {
   }
 
   private static void sendCompletion(
-      Attempt attempt,
+      ClientRequest clientRequest,
       RootId root,
       Command.Builder command,
       @Nullable NextDequeue next,
       FailureHandler onFailure) {
     RequestKey record =
-        attempt.sendCommand(
+        clientRequest.sendCommand(
             root,
             command,
             0,
             reply -> {
               if (reply.hasFailure()) {
-                onFailure.handleFailure(reply.getFailure(), attempt::sendFailure);
+                onFailure.handleFailure(reply.getFailure(), clientRequest::sendFailure);
               } else {
-                sendResponse(attempt, reply, next);
+                sendResponse(clientRequest, reply, next);
               }
             });
     if (next != null) {
@@ -144,15 +147,17 @@ final class CompleteOperation {
     }
   }
 
-  private static void sendResponse(Attempt attempt, Reply reply, @Nullable NextDequeue next) {
+  private static void sendResponse(
+      ClientRequest clientRequest, Reply reply, @Nullable NextDequeue next) {
     CompleteResponse.Builder result =
         CompleteResponse.newBuilder().setVersion(reply.getOutcome().getVersion());
     if (next == null) {
-      attempt.sendResponse(Response.newBuilder().setComplete(result));
+      clientRequest.sendResponse(Response.newBuilder().setComplete(result));
     } else {
       next.awaitMessages(
           messages ->
-              attempt.sendResponse(Response.newBuilder().setComplete(result.setNext(messages))));
+              clientRequest.sendResponse(
+                  Response.newBuilder().setComplete(result.setNext(messages))));
     }
   }
 
@@ -160,8 +165,8 @@ final class CompleteOperation {
    * A task's own group cannot end before it, so only the other groups of its follow-ups need holds.
    * The partition is asked about any group, because the client can have edited the receipt's.
    */
-  private static void holdGroups(
-      Attempt attempt,
+  private static void reserveGroups(
+      ClientRequest clientRequest,
       QueueRoutes queue,
       Receipt receipt,
       Set<String> groups,
@@ -172,66 +177,75 @@ final class CompleteOperation {
       return;
     }
     Set<String> otherGroups = Sets.difference(groups, Set.of(receipt.getGroup()));
-    Command.HoldGroups holds =
-        Command.HoldGroups.newBuilder().setReceipt(receipt).addAllGroups(otherGroups).build();
-    sendHolds(
-        attempt,
+    Command.ReserveGroups reservations =
+        Command.ReserveGroups.newBuilder().setReceipt(receipt).addAllGroups(otherGroups).build();
+    sendReservations(
+        clientRequest,
         queue,
-        holds,
-        attempt.onSuccess(
+        reservations,
+        clientRequest.onSuccess(
             reply -> {
               if (reply.getOutcome().getRefusal() == FailureCode.TOO_LARGE) {
-                attempt.sendFailure(
+                clientRequest.sendFailure(
                     Failures.create(
                         FailureCode.TOO_LARGE,
                         "The completions of one delivery may name at most "
                             + Limits.MAX_GROUPS_PER_REQUEST
                             + " groups"));
               } else if (Outcomes.isRefusal(reply.getOutcome())) {
-                attempt.sendFailure(GroupRules.describeRefusal(reply.getOutcome(), otherGroups));
+                clientRequest.sendFailure(
+                    GroupRules.describeRefusal(reply.getOutcome(), otherGroups));
               } else {
-                // The hold's record omits the state, so an applied request with another can share
+                // The reservation's record omits the state, so an applied request with another can
+                // share
                 // it.
                 boolean mayRelease = reply.getOutcome().getMessageCount() > 0 && !hasNewState;
                 onHeld.accept(
                     (failure, report) ->
-                        releaseHolds(attempt, queue, holds, mayRelease, failure, report));
+                        releaseReservations(
+                            clientRequest, queue, reservations, mayRelease, failure, report));
               }
             }));
   }
 
   /** Reports the key's {@code failure} as not applied only if the request's holds do not remain. */
-  private static void releaseHolds(
-      Attempt attempt,
+  private static void releaseReservations(
+      ClientRequest clientRequest,
       QueueRoutes queue,
-      Command.HoldGroups holds,
+      Command.ReserveGroups reservations,
       boolean mayRelease,
       Failure failure,
       Consumer<Failure> report) {
     FailureCode code = failure.getCode();
-    if (holds.getGroupsCount() > 0 && Failures.isRetryable(code)) {
-      // Another attempt can still be applied, and needs the holds.
+    if (reservations.getGroupsCount() > 0 && Failures.isRetryable(code)) {
+      // Another attempt can still be applied, and needs the reservations.
       report.accept(Outcomes.toUnknown(failure));
     } else if (mayRelease && code == FailureCode.INVALID_ARGUMENT) {
-      sendHolds(
-          attempt,
+      sendReservations(
+          clientRequest,
           queue,
-          holds.toBuilder().setIsRelease(true).build(),
+          reservations.toBuilder().setIsRelease(true).build(),
           reply -> report.accept(reply.hasFailure() ? Outcomes.toUnknown(failure) : failure));
     } else {
-      // The holds end with the delivery. After a conflict they can be an applied request's.
+      // The reservations end with the delivery. After a conflict they can be an applied request's.
       report.accept(failure);
     }
   }
 
-  private static void sendHolds(
-      Attempt attempt, QueueRoutes queue, Command.HoldGroups holds, Consumer<Reply> onReply) {
+  private static void sendReservations(
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      Command.ReserveGroups reservations,
+      Consumer<Reply> onReply) {
     PartitionCaller.sendStep(
-        attempt,
+        clientRequest,
         queue,
-        queue.getPartition(holds.getReceipt().getPartition(), holds.getReceipt().getInShard()),
-        Command.newBuilder().setHoldGroups(holds),
-        holds.getIsRelease() ? GroupHolds.RELEASE_STEP : GroupHolds.HOLD_STEP,
+        queue.getPartition(
+            reservations.getReceipt().getPartition(), reservations.getReceipt().getInShard()),
+        Command.newBuilder().setReserveGroups(reservations),
+        reservations.getIsRelease()
+            ? GroupReservations.RELEASE_STEP
+            : GroupReservations.RESERVATION_STEP,
         onReply);
   }
 }

@@ -22,11 +22,11 @@ final class DequeueOperation {
     this.windows = windows;
   }
 
-  void dequeueMessages(Attempt attempt, DequeueRequest request) {
+  void dequeueMessages(ClientRequest clientRequest, DequeueRequest request) {
     int requestHash =
-        attempt.identifyQueueRequest(
+        clientRequest.identifyQueueRequest(
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    attempt.setWait(request.getWaitMs());
+    clientRequest.setWait(request.getWaitMs());
     int selector = request.hasPartition() ? request.getPartition() : requestHash;
     Command.Builder command =
         Command.newBuilder()
@@ -37,29 +37,36 @@ final class DequeueOperation {
                     .setFollowsRedirects(!request.hasPartition()));
 
     caller.openQueue(
-        attempt,
+        clientRequest,
         request.getQueue(),
         queue -> {
           int index =
               request.hasPartition()
                   ? queue.selectIndex(queue.getMaxCount(), selector, "")
-                  : queue.selectHomeIndex(requestHash);
+                  : queue.selectInitialPartition(requestHash);
           windows.submitDequeue(
-              attempt, queue, index, createPoll(attempt, queue, index, command, requestHash));
+              clientRequest,
+              queue,
+              index,
+              createPoll(clientRequest, queue, index, command, requestHash));
         });
   }
 
   private PartitionWindows.PendingCall createPoll(
-      Attempt attempt, QueueRoutes queue, int index, Command.Builder command, int requestHash) {
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      int index,
+      Command.Builder command,
+      int requestHash) {
     Consumer<Reply> respond =
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
     return new PartitionWindows.PendingCall() {
       @Override
       public void sendCommand(Runnable onEnd) {
         Consumer<Reply> finish = respond.andThen(_ -> onEnd.run());
         caller.followRedirects(
-            attempt, queue, index, command, (_, _, reply) -> finish.accept(reply));
+            clientRequest, queue, index, command, (_, _, reply) -> finish.accept(reply));
       }
 
       @Override
@@ -73,7 +80,7 @@ final class DequeueOperation {
                 && !command.getDequeue().getFollowsRedirects();
         if (isRedirected) {
           redirects.redirectPoll(
-              attempt, queue, index, targetIndex, () -> sendCommand(Runnables.doNothing()));
+              clientRequest, queue, index, targetIndex, () -> sendCommand(Runnables.doNothing()));
         }
         return isRedirected;
       }

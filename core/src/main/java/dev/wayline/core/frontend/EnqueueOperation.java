@@ -10,12 +10,12 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupRules;
-import dev.wayline.core.lane.MessageIds;
-import dev.wayline.core.lane.Runs;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.UniqueIdRules;
+import dev.wayline.core.queue.enqueue.UniqueIdRules;
+import dev.wayline.core.queue.storage.EnqueuedBatches;
+import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.Set;
@@ -35,25 +35,25 @@ final class EnqueueOperation {
     this.windows = windows;
   }
 
-  void enqueueMessages(Attempt attempt, EnqueueRequest request) {
+  void enqueueMessages(ClientRequest clientRequest, EnqueueRequest request) {
     int requestHash =
-        attempt.identifyQueueRequest(
+        clientRequest.identifyQueueRequest(
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Validation.checkMessages("messages", request.getMessagesList());
-    EnqueueCall call = new EnqueueCall(attempt, request, requestHash);
-    caller.openQueue(attempt, request.getQueue(), call::routeRequest);
+    EnqueueCall call = new EnqueueCall(clientRequest, request, requestHash);
+    caller.openQueue(clientRequest, request.getQueue(), call::routeRequest);
   }
 
   /** The steps of one attempt. */
   private final class EnqueueCall {
-    private final Attempt attempt;
+    private final ClientRequest clientRequest;
     private final EnqueueRequest request;
     private final int requestHash;
     private final Command.Enqueue enqueue;
     private final Set<String> groups;
 
-    EnqueueCall(Attempt attempt, EnqueueRequest request, int requestHash) {
-      this.attempt = attempt;
+    EnqueueCall(ClientRequest clientRequest, EnqueueRequest request, int requestHash) {
+      this.clientRequest = clientRequest;
       this.request = request;
       this.requestHash = requestHash;
       groups = Validation.checkGroups(request.getMessagesList()).elementSet();
@@ -61,12 +61,13 @@ final class EnqueueOperation {
       boolean isPinned = request.hasPartition() || !uniqueIds.isEmpty();
       enqueue =
           Command.Enqueue.newBuilder()
-              .addAllRuns(Runs.encodeMessages(request.getMessagesList()))
+              .addAllBatches(EnqueuedBatches.encodeMessages(request.getMessagesList()))
               .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
               .addAllUniqueIds(uniqueIds)
               .setIsUnpinned(!isPinned)
               .setStatedPartitionCount(request.getPartitionCount())
-              .setCommonKey(isPinned ? "" : Runs.findCommonKey(request.getMessagesList()))
+              .setCommonKey(
+                  isPinned ? "" : EnqueuedBatches.findCommonKey(request.getMessagesList()))
               .build();
     }
 
@@ -84,7 +85,8 @@ final class EnqueueOperation {
       if (statedCount <= 0 || statedCount >= Math.max(2, queue.entry().getPartitionCount())) {
         sendEnqueue(queue, selectFirstPartition(queue), this::sendResponse);
       } else {
-        windows.submitEnqueue(attempt, queue, createPendingCall(queue), this::sendPartitionCount);
+        windows.submitEnqueue(
+            clientRequest, queue, createPendingCall(queue), this::sendPartitionCount);
       }
     }
 
@@ -126,7 +128,7 @@ final class EnqueueOperation {
       if (getPartitionCount() > request.getPartitionCount()) {
         failure.setRetryAfterMs(REROUTE_DELAY_MILLIS);
       }
-      attempt.sendFailure(failure.build());
+      clientRequest.sendFailure(failure.build());
     }
 
     private int getPartitionCount() {
@@ -136,7 +138,7 @@ final class EnqueueOperation {
     /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
     private int selectFirstPartition(QueueRoutes queue) {
       if (request.getPartitionCount() == 0 && !request.getRequestId().isEmpty()) {
-        return queue.selectHomeIndex(requestHash);
+        return queue.selectInitialPartition(requestHash);
       }
       int count =
           request.getPartitionCount() == 0
@@ -147,7 +149,7 @@ final class EnqueueOperation {
 
     private void sendEnqueue(QueueRoutes queue, int index, PartitionCaller.Callback callback) {
       caller.followRedirects(
-          attempt, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
+          clientRequest, queue, index, Command.newBuilder().setEnqueue(enqueue), callback);
     }
 
     private Failure describeRefusal(Outcome refusal) {
@@ -159,11 +161,11 @@ final class EnqueueOperation {
 
     private void sendResponse(QueueRoutes queue, int index, Reply reply) {
       if (reply.hasFailure()) {
-        attempt.sendFailure(reply.getFailure());
+        clientRequest.sendFailure(reply.getFailure());
         return;
       }
       if (Outcomes.isRefusal(reply.getOutcome())) {
-        attempt.sendFailure(describeRefusal(reply.getOutcome()));
+        clientRequest.sendFailure(describeRefusal(reply.getOutcome()));
         return;
       }
       EnqueueResponse.Builder result =
@@ -174,7 +176,7 @@ final class EnqueueOperation {
           UniqueIdRules.listSequences(reply.getOutcome(), request.getMessagesCount())) {
         result.addMessageIds(MessageIds.formatId(index, sequence));
       }
-      attempt.sendResponse(Response.newBuilder().setEnqueue(result));
+      clientRequest.sendResponse(Response.newBuilder().setEnqueue(result));
     }
   }
 }

@@ -11,8 +11,8 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupFollowUps;
-import dev.wayline.core.lane.Runs;
 import dev.wayline.core.proto.FollowUps;
+import dev.wayline.core.queue.storage.EnqueuedBatches;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,15 +21,15 @@ import java.util.function.Consumer;
 
 /** Validates the follow-ups of a task or a group, and turns them into {@link FollowUps}. */
 final class FollowUpEncoder {
-  private final Attempt attempt;
+  private final ClientRequest clientRequest;
   private final ListMultimap<String, NewMessage> messagesByQueue = ArrayListMultimap.create();
   private final ListMultimap<String, Integer> noGroupIndexesByQueue =
       ArrayListMultimap.create(0, 1);
   private final Multiset<String> groups;
 
   /** {@code field} is the request's field that has {@code followUps}. */
-  FollowUpEncoder(Attempt attempt, String field, List<FollowUp> followUps) {
-    this.attempt = attempt;
+  FollowUpEncoder(ClientRequest clientRequest, String field, List<FollowUp> followUps) {
+    this.clientRequest = clientRequest;
     for (FollowUp followUp : followUps) {
       NewMessage.Builder message =
           NewMessage.newBuilder()
@@ -46,7 +46,7 @@ final class FollowUpEncoder {
           throw Validation.createInvalid(
               "An element of " + field + " has both group and no_group; set only one");
         }
-        attempt.requireLevel4("no_group");
+        clientRequest.requireLevel4("no_group");
         noGroupIndexesByQueue.put(
             followUp.getQueue(), messagesByQueue.get(followUp.getQueue()).size());
       }
@@ -60,7 +60,7 @@ final class FollowUpEncoder {
 
   /** Validates the follow-ups that a group sends if it does not finish. */
   static FollowUpEncoder createForUnfinishedGroup(
-      Attempt attempt, String field, List<FollowUp> followUps) {
+      ClientRequest clientRequest, String field, List<FollowUp> followUps) {
     Validation.checkSize(
         "number of " + field, followUps.size(), Limits.MAX_FAILURE_FOLLOW_UP_COUNT);
     for (FollowUp followUp : followUps) {
@@ -76,9 +76,9 @@ final class FollowUpEncoder {
             "An element of %s has the attributes %s, which the server sets; use other names"
                 .formatted(field, reservedNames));
       }
-      attempt.requireLevel4(field);
+      clientRequest.requireLevel4(field);
     }
-    return new FollowUpEncoder(attempt, field, followUps);
+    return new FollowUpEncoder(clientRequest, field, followUps);
   }
 
   Collection<NewMessage> getMessages() {
@@ -94,7 +94,7 @@ final class FollowUpEncoder {
     Join.<String, QueueRoutes>runAll(
         new ArrayList<>(messagesByQueue.keySet()),
         (name, onOpen, onFailure) ->
-            directory.openQueue(name, attempt::getRemainingMillis, onOpen, onFailure),
+            directory.openQueue(name, clientRequest::getRemainingMillis, onOpen, onFailure),
         queues -> {
           FollowUps.Builder followUps = FollowUps.newBuilder();
           for (QueueRoutes queue : queues) {
@@ -107,7 +107,7 @@ final class FollowUpEncoder {
                     .setOrderedByKey(queue.entry().getSettings().getOrderedByKey())
                     .setMessageCount(messages.size())
                     .addAllNoGroupIndexes(noGroupIndexesByQueue.get(queue.entry().getName()))
-                    .setRuns(Runs.serializeMessages(messages)));
+                    .setBatches(EnqueuedBatches.serializeMessages(messages)));
           }
           groups.forEachEntry(
               (group, count) ->
@@ -115,6 +115,6 @@ final class FollowUpEncoder {
                       FollowUps.GroupShare.newBuilder().setGroup(group).setMessageCount(count)));
           callback.accept(followUps.build());
         },
-        attempt::sendFailure);
+        clientRequest::sendFailure);
   }
 }

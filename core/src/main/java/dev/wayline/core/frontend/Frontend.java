@@ -66,47 +66,47 @@ public final class Frontend {
 
   public Cancellable handleRequest(
       Request request, long arrivalMillis, Consumer<Response> callback) {
-    Attempt attempt = new Attempt(storage, sender, request, callback);
-    attempt.setArrivalMillis(arrivalMillis);
+    ClientRequest clientRequest = new ClientRequest(storage, sender, request, callback);
+    clientRequest.setArrivalMillis(arrivalMillis);
     try {
       switch (request.getOperationCase()) {
-        case ACQUIRE -> LeaseOperations.acquireLease(attempt, request.getAcquire());
-        case RENEW -> LeaseOperations.renewLease(attempt, request.getRenew());
-        case RELEASE -> LeaseOperations.releaseLease(attempt, request.getRelease());
-        case REVOKE -> LeaseOperations.revokeLease(attempt, request.getRevoke());
-        case GET_LEASE -> LeaseOperations.getLease(attempt, request.getGetLease());
-        case PUT_STATE -> state.putState(attempt, request.getPutState());
-        case GET_STATE -> state.getState(attempt, request.getGetState());
-        case DELETE_STATE -> state.deleteState(attempt, request.getDeleteState());
+        case ACQUIRE -> LeaseOperations.acquireLease(clientRequest, request.getAcquire());
+        case RENEW -> LeaseOperations.renewLease(clientRequest, request.getRenew());
+        case RELEASE -> LeaseOperations.releaseLease(clientRequest, request.getRelease());
+        case REVOKE -> LeaseOperations.revokeLease(clientRequest, request.getRevoke());
+        case GET_LEASE -> LeaseOperations.getLease(clientRequest, request.getGetLease());
+        case PUT_STATE -> state.putState(clientRequest, request.getPutState());
+        case GET_STATE -> state.getState(clientRequest, request.getGetState());
+        case DELETE_STATE -> state.deleteState(clientRequest, request.getDeleteState());
         case LIST_STATE_VERSIONS ->
-            StateOperations.listVersions(attempt, request.getListStateVersions());
-        case LIST_KEYS -> keyListing.listKeys(attempt, request.getListKeys());
-        case PUT_KEY_POLICY -> PolicyOperations.putPolicy(attempt, request.getPutKeyPolicy());
-        case LIST_KEY_POLICIES -> PolicyOperations.listPolicies(attempt);
+            StateOperations.listVersions(clientRequest, request.getListStateVersions());
+        case LIST_KEYS -> keyListing.listKeys(clientRequest, request.getListKeys());
+        case PUT_KEY_POLICY -> PolicyOperations.putPolicy(clientRequest, request.getPutKeyPolicy());
+        case LIST_KEY_POLICIES -> PolicyOperations.listPolicies(clientRequest);
         case DELETE_KEY_POLICY ->
-            PolicyOperations.deletePolicy(attempt, request.getDeleteKeyPolicy());
-        case ENQUEUE -> enqueue.enqueueMessages(attempt, request.getEnqueue());
-        case DEQUEUE -> dequeue.dequeueMessages(attempt, request.getDequeue());
-        case COMPLETE -> complete.completeTask(attempt, request.getComplete());
-        case ACK -> receipts.ackMessages(attempt, request.getAck());
-        case NACK -> receipts.nackMessages(attempt, request.getNack());
-        case EXTEND -> receipts.extendVisibility(attempt, request.getExtend());
-        case CONFIGURE_QUEUE -> queues.configureQueue(attempt, request.getConfigureQueue());
+            PolicyOperations.deletePolicy(clientRequest, request.getDeleteKeyPolicy());
+        case ENQUEUE -> enqueue.enqueueMessages(clientRequest, request.getEnqueue());
+        case DEQUEUE -> dequeue.dequeueMessages(clientRequest, request.getDequeue());
+        case COMPLETE -> complete.completeTask(clientRequest, request.getComplete());
+        case ACK -> receipts.ackMessages(clientRequest, request.getAck());
+        case NACK -> receipts.nackMessages(clientRequest, request.getNack());
+        case EXTEND -> receipts.extendVisibility(clientRequest, request.getExtend());
+        case CONFIGURE_QUEUE -> queues.configureQueue(clientRequest, request.getConfigureQueue());
         case UPDATE_QUEUE_SETTINGS ->
-            queues.updateQueueSettings(attempt, request.getUpdateQueueSettings());
-        case GET_QUEUE -> queues.getQueue(attempt, request.getGetQueue());
-        case LIST_QUEUES -> queues.listQueues(attempt, request.getListQueues());
-        case LIST_MESSAGES -> queues.listMessages(attempt, request.getListMessages());
-        case DELETE_MESSAGES -> queues.deleteMessages(attempt, request.getDeleteMessages());
-        case PURGE_QUEUE -> queues.purgeQueue(attempt, request.getPurgeQueue());
-        case REDRIVE_QUEUE -> queues.redriveQueue(attempt, request.getRedriveQueue());
-        case DELETE_QUEUE -> queues.deleteQueue(attempt, request.getDeleteQueue());
-        case CREATE_GROUP -> groups.createGroup(attempt, request.getCreateGroup());
-        case GET_GROUP -> groups.getGroup(attempt, request.getGetGroup());
-        case CLOSE_GROUP -> groups.closeGroup(attempt, request.getCloseGroup());
-        case CANCEL_GROUP -> groups.cancelGroup(attempt, request.getCancelGroup());
+            queues.updateQueueSettings(clientRequest, request.getUpdateQueueSettings());
+        case GET_QUEUE -> queues.getQueue(clientRequest, request.getGetQueue());
+        case LIST_QUEUES -> queues.listQueues(clientRequest, request.getListQueues());
+        case LIST_MESSAGES -> queues.listMessages(clientRequest, request.getListMessages());
+        case DELETE_MESSAGES -> queues.deleteMessages(clientRequest, request.getDeleteMessages());
+        case PURGE_QUEUE -> queues.purgeQueue(clientRequest, request.getPurgeQueue());
+        case REDRIVE_QUEUE -> queues.redriveQueue(clientRequest, request.getRedriveQueue());
+        case DELETE_QUEUE -> queues.deleteQueue(clientRequest, request.getDeleteQueue());
+        case CREATE_GROUP -> groups.createGroup(clientRequest, request.getCreateGroup());
+        case GET_GROUP -> groups.getGroup(clientRequest, request.getGetGroup());
+        case CLOSE_GROUP -> groups.closeGroup(clientRequest, request.getCloseGroup());
+        case CANCEL_GROUP -> groups.cancelGroup(clientRequest, request.getCancelGroup());
         case GET_CLUSTER_TIME ->
-            attempt.sendResponse(
+            clientRequest.sendResponse(
                 Response.newBuilder()
                     .setGetClusterTime(
                         ClusterTime.newBuilder()
@@ -115,18 +115,19 @@ public final class Frontend {
             throw Validation.createInvalid("The request has no operation that this server knows");
       }
     } catch (InvalidRequestException e) {
-      attempt.sendFailure(e.toFailure());
+      clientRequest.sendFailure(e.toFailure());
     }
-    return attempt;
+    return clientRequest;
   }
 
   public Service.Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
-    Attempt attempt =
-        new Attempt(storage, sender, Request.newBuilder().setPutState(header).build(), callback);
+    ClientRequest clientRequest =
+        new ClientRequest(
+            storage, sender, Request.newBuilder().setPutState(header).build(), callback);
     try {
-      return state.openUpload(attempt, header);
+      return state.openUpload(clientRequest, header);
     } catch (InvalidRequestException e) {
-      attempt.sendFailure(e.toFailure());
+      clientRequest.sendFailure(e.toFailure());
       return FAILED_UPLOAD;
     }
   }

@@ -17,11 +17,11 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
-import dev.wayline.core.lane.MessageTraits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.queue.storage.MessageTraits;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -37,18 +37,18 @@ final class GroupOperations {
     this.directory = directory;
   }
 
-  void createGroup(Attempt attempt, CreateGroupRequest request) {
+  void createGroup(ClientRequest clientRequest, CreateGroupRequest request) {
     String group = request.getGroup();
-    identifyRequest(attempt, group, request.getRequestId(), request.getFirstAttempt());
+    identifyRequest(clientRequest, group, request.getRequestId(), request.getFirstAttempt());
     FollowUpEncoder encoder =
-        new FollowUpEncoder(attempt, "follow_ups", request.getFollowUpsList());
+        new FollowUpEncoder(clientRequest, "follow_ups", request.getFollowUpsList());
     List<FollowUpEncoder> encoders =
         List.of(
             encoder,
             FollowUpEncoder.createForUnfinishedGroup(
-                attempt, "failure_follow_ups", request.getFailureFollowUpsList()),
+                clientRequest, "failure_follow_ups", request.getFailureFollowUpsList()),
             FollowUpEncoder.createForUnfinishedGroup(
-                attempt, "cancel_follow_ups", request.getCancelFollowUpsList()));
+                clientRequest, "cancel_follow_ups", request.getCancelFollowUpsList()));
     List<NewMessage> messages =
         encoders.stream().flatMap(each -> each.getMessages().stream()).toList();
     if (messages.size() > request.getFollowUpsCount()) {
@@ -73,7 +73,7 @@ final class GroupOperations {
                   .addAllCancelBatches(lists.get(2).getBatchesList())
                   .build();
           sendCommand(
-              attempt,
+              clientRequest,
               Command.newBuilder()
                   .setGroup(group)
                   .setCreateGroup(create.setFollowUps(payload.toByteString())),
@@ -84,7 +84,7 @@ final class GroupOperations {
                           refusal, group, "exists with other follow_ups; use a new name")
                       : GroupRules.describeRefusal(refusal, encoder.getGroups()));
         },
-        attempt::sendFailure);
+        clientRequest::sendFailure);
   }
 
   private static int computeFingerprint(CreateGroupRequest request) {
@@ -106,41 +106,44 @@ final class GroupOperations {
     return normalized.build();
   }
 
-  void getGroup(Attempt attempt, GetGroupRequest request) {
+  void getGroup(ClientRequest clientRequest, GetGroupRequest request) {
     Validation.checkGroup(request.getGroup());
     sendToExisting(
-        attempt,
+        clientRequest,
         Command.newBuilder().setGroup(request.getGroup()).setGetGroup(EMPTY),
         Response.Builder::setGetGroup);
   }
 
-  void closeGroup(Attempt attempt, CloseGroupRequest request) {
-    identifyRequest(attempt, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
+  void closeGroup(ClientRequest clientRequest, CloseGroupRequest request) {
+    identifyRequest(
+        clientRequest, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
     sendToExisting(
-        attempt,
+        clientRequest,
         Command.newBuilder().setGroup(request.getGroup()).setCloseGroup(EMPTY),
         Response.Builder::setCloseGroup);
   }
 
-  void cancelGroup(Attempt attempt, CancelGroupRequest request) {
-    identifyRequest(attempt, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
+  void cancelGroup(ClientRequest clientRequest, CancelGroupRequest request) {
+    identifyRequest(
+        clientRequest, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
     sendToExisting(
-        attempt,
+        clientRequest,
         Command.newBuilder().setGroup(request.getGroup()).setCancelGroup(EMPTY),
         Response.Builder::setCancelGroup);
   }
 
   private static void identifyRequest(
-      Attempt attempt, String group, String requestId, boolean isFirstAttempt) {
-    attempt.identifyRequest("group/" + Validation.checkGroup(group), requestId, isFirstAttempt);
+      ClientRequest clientRequest, String group, String requestId, boolean isFirstAttempt) {
+    clientRequest.identifyRequest(
+        "group/" + Validation.checkGroup(group), requestId, isFirstAttempt);
   }
 
   private void sendToExisting(
-      Attempt attempt,
+      ClientRequest clientRequest,
       Command.Builder command,
       BiFunction<Response.Builder, GroupStatus, Response.Builder> setter) {
     sendCommand(
-        attempt,
+        clientRequest,
         command,
         setter,
         refusal ->
@@ -153,19 +156,20 @@ final class GroupOperations {
   }
 
   private void sendCommand(
-      Attempt attempt,
+      ClientRequest clientRequest,
       Command.Builder command,
       BiFunction<Response.Builder, GroupStatus, Response.Builder> setter,
       Function<Outcome, Failure> toFailure) {
-    attempt.sendCommand(
-        GroupIds.getHome(directory.getFormat(), command.getGroup()),
+    clientRequest.sendCommand(
+        GroupIds.getGroupRoot(directory.getFormat(), command.getGroup()),
         command,
-        attempt.onSuccess(
+        clientRequest.onSuccess(
             reply -> {
               if (Outcomes.isRefusal(reply.getOutcome())) {
-                attempt.sendFailure(toFailure.apply(reply.getOutcome()));
+                clientRequest.sendFailure(toFailure.apply(reply.getOutcome()));
               } else {
-                attempt.sendResponse(setter.apply(Response.newBuilder(), reply.getGroupStatus()));
+                clientRequest.sendResponse(
+                    setter.apply(Response.newBuilder(), reply.getGroupStatus()));
               }
             }));
   }

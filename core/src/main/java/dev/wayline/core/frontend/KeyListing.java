@@ -33,7 +33,7 @@ final class KeyListing {
     this.format = format;
   }
 
-  void listKeys(Attempt attempt, ListKeysRequest request) {
+  void listKeys(ClientRequest clientRequest, ListKeysRequest request) {
     Validation.checkKeyPrefix("prefix", request.getPrefix());
     Validation.checkKeyPrefix("page_token", request.getPageToken());
     Validation.checkRange("page_size", request.getPageSize(), 0, Limits.MAX_KEY_PAGE_SIZE);
@@ -41,7 +41,7 @@ final class KeyListing {
         request.getPageSize() == 0 ? Limits.DEFAULT_KEY_PAGE_SIZE : request.getPageSize();
     int reservedCount = Math.max(pageSize, Limits.DEFAULT_KEY_PAGE_SIZE);
     if (openKeyCount + reservedCount > MAX_OPEN_KEY_COUNT) {
-      attempt.sendFailure(
+      clientRequest.sendFailure(
           Failures.create(FailureCode.OVERLOADED, "Too many key listings are in progress; retry"));
       return;
     }
@@ -49,7 +49,7 @@ final class KeyListing {
     Consumer<Response.Builder> respond =
         response -> {
           openKeyCount -= reservedCount;
-          attempt.sendResponse(response);
+          clientRequest.sendResponse(response);
         };
     Command.Builder command =
         Command.newBuilder()
@@ -59,7 +59,7 @@ final class KeyListing {
     Join.<RootId, NamePage>runAll(
         NameRows.listRoots(format),
         (root, onPage, onFailure) ->
-            attempt.sendCommand(
+            clientRequest.sendCommand(
                 root,
                 command,
                 reply -> {
@@ -69,15 +69,20 @@ final class KeyListing {
                     onPage.accept(reply.getNamePage());
                   }
                 }),
-        pages -> describeKeys(attempt, request, ListingRules.mergePages(pages, pageSize), respond),
+        pages ->
+            describeKeys(clientRequest, request, ListingRules.mergePages(pages, pageSize), respond),
         failure -> respond.accept(Response.newBuilder().setFailure(failure)));
   }
 
   private static void describeKeys(
-      Attempt attempt, ListKeysRequest request, NamePage page, Consumer<Response.Builder> respond) {
+      ClientRequest clientRequest,
+      ListKeysRequest request,
+      NamePage page,
+      Consumer<Response.Builder> respond) {
     Join.<ByteString, KeyDescription>runAll(
         page.getNamesList(),
-        (name, onKey, onFailure) -> describeKey(attempt, name.toStringUtf8(), onKey, onFailure),
+        (name, onKey, onFailure) ->
+            describeKey(clientRequest, name.toStringUtf8(), onKey, onFailure),
         keys -> {
           Predicate<KeyDescription> isSelected =
               key -> !request.hasHeld() || key.hasError() || key.getHeld() == request.getHeld();
@@ -92,8 +97,11 @@ final class KeyListing {
   }
 
   private static void describeKey(
-      Attempt attempt, String key, Consumer<KeyDescription> onKey, Consumer<Failure> onFailure) {
-    attempt.sendToKey(
+      ClientRequest clientRequest,
+      String key,
+      Consumer<KeyDescription> onKey,
+      Consumer<Failure> onFailure) {
+    clientRequest.sendToKey(
         key,
         Command.newBuilder().setDescribeKey(Command.Empty.getDefaultInstance()),
         reply -> {

@@ -18,23 +18,24 @@ final class LeaseOperations {
 
   /** Validates {@code key}, and scopes the request ID to it. */
   static void identifyRequest(
-      Attempt attempt, String key, String requestId, boolean isFirstAttempt) {
-    attempt.identifyRequest("key/" + Validation.checkKey(key), requestId, isFirstAttempt);
+      ClientRequest clientRequest, String key, String requestId, boolean isFirstAttempt) {
+    clientRequest.identifyRequest("key/" + Validation.checkKey(key), requestId, isFirstAttempt);
   }
 
-  static void acquireLease(Attempt attempt, AcquireRequest request) {
-    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
-    attempt.setWait(request.getWaitMs());
+  static void acquireLease(ClientRequest clientRequest, AcquireRequest request) {
+    identifyRequest(
+        clientRequest, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+    clientRequest.setWait(request.getWaitMs());
     Command.Acquire.Builder acquire =
         Command.Acquire.newBuilder()
             .setOwner(Validation.checkName("owner", request.getOwner()))
             .setTtlMs(Validation.checkTtl("ttl_ms", request.getTtlMs()));
-    attempt.sendToKey(
+    clientRequest.sendToKey(
         request.getKey(),
         Command.newBuilder()
             .setAcquire(acquire)
             .setWaiterId(Validation.checkName("waiter_id", request.getWaiterId())),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) -> {
               AcquireResponse.Builder grant =
                   AcquireResponse.newBuilder()
@@ -44,46 +45,49 @@ final class LeaseOperations {
             }));
   }
 
-  static void renewLease(Attempt attempt, RenewRequest request) {
-    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+  static void renewLease(ClientRequest clientRequest, RenewRequest request) {
+    identifyRequest(
+        clientRequest, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     Command.Renew.Builder renew =
         Command.Renew.newBuilder()
             .setHolder(Validation.checkToken(request.getToken()))
             .setTtlMs(
                 request.getTtlMs() == 0 ? 0 : Validation.checkTtl("ttl_ms", request.getTtlMs()));
-    attempt.sendToKey(
+    clientRequest.sendToKey(
         request.getKey(),
         Command.newBuilder().setRenew(renew),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) ->
                 response.setRenew(
                     RenewResponse.newBuilder().setValidForMs(reply.getValidForMs()))));
   }
 
-  static void releaseLease(Attempt attempt, ReleaseRequest request) {
-    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
-    attempt.sendToKey(
+  static void releaseLease(ClientRequest clientRequest, ReleaseRequest request) {
+    identifyRequest(
+        clientRequest, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+    clientRequest.sendToKey(
         request.getKey(),
         Command.newBuilder()
             .setRelease(
                 Command.Release.newBuilder().setHolder(Validation.checkToken(request.getToken()))),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, _) -> response.setRelease(ReleaseResponse.getDefaultInstance())));
   }
 
-  static void revokeLease(Attempt attempt, RevokeRequest request) {
-    identifyRequest(attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
-    attempt.sendToKey(
+  static void revokeLease(ClientRequest clientRequest, RevokeRequest request) {
+    identifyRequest(
+        clientRequest, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+    clientRequest.sendToKey(
         request.getKey(),
         Command.newBuilder().setRevoke(Validation.checkToken(request.getToken())),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, _) -> response.setRevoke(RevokeResponse.getDefaultInstance())));
   }
 
-  static void getLease(Attempt attempt, GetLeaseRequest request) {
-    attempt.sendToKey(
+  static void getLease(ClientRequest clientRequest, GetLeaseRequest request) {
+    clientRequest.sendToKey(
         Validation.checkKey(request.getKey()),
         Command.newBuilder().setGetLease(Empty.getDefaultInstance()),
-        attempt.respondWith((response, reply) -> response.setGetLease(reply.getLease())));
+        clientRequest.respondWith((response, reply) -> response.setGetLease(reply.getLease())));
   }
 }

@@ -7,11 +7,11 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.lane.MessageIds;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.MessageId;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,15 +27,15 @@ import java.util.stream.IntStream;
  *
  * <ol>
  *   <li>Every partition looks among its dead letters and deliveries. A redrive ends here.
- *   <li>The partition that an ID names scans its lanes, and waits for its moves to arrive.
+ *   <li>The partition that an ID names scans its subqueues, and waits for its moves to arrive.
  *   <li>The other partitions scan theirs, if that one has moved messages. None moves twice.
  * </ol>
  *
- * <p>The span and every result are recorded, so a retry sends the same commands.
+ * <p>The index limit and every result are recorded, so a retry sends the same commands.
  */
 final class MessageEdit {
   private final QueueDirectory directory;
-  private final Attempt attempt;
+  private final ClientRequest clientRequest;
   private final Set<MessageId> ids = new LinkedHashSet<>();
   private final Set<MessageId> editedIds = new HashSet<>();
   private final boolean isDeletion;
@@ -45,13 +45,13 @@ final class MessageEdit {
 
   MessageEdit(
       QueueDirectory directory,
-      Attempt attempt,
+      ClientRequest clientRequest,
       String queueName,
       List<String> texts,
       boolean isDeletion,
       boolean isSkip) {
     this.directory = directory;
-    this.attempt = attempt;
+    this.clientRequest = clientRequest;
     this.isDeletion = isDeletion;
     this.isSkip = isSkip;
     queue = directory.getRoutes(queueName);
@@ -66,46 +66,49 @@ final class MessageEdit {
       ids.add(id);
     }
     if (isSkip) {
-      attempt.requireLevel4("skip");
+      clientRequest.requireLevel4("skip");
     }
   }
 
   void start() {
-    attempt.sendCommand(
+    clientRequest.sendCommand(
         RootId.CATALOG,
         QueueDirectory.newCommand(queue.entry().getName())
-            .setRecordSpan(Command.Empty.getDefaultInstance()),
-        attempt.onSuccess(
+            .setRecordIndexLimit(Command.Empty.getDefaultInstance()),
+        clientRequest.onSuccess(
             reply -> {
               queue = directory.updateQueue(reply.getQueues(0));
-              int span = reply.getOutcome().getSpan();
+              int partitionIndexLimit = reply.getOutcome().getPartitionIndexLimit();
               runRound(
-                  span,
+                  partitionIndexLimit,
                   (_, _) -> true,
-                  isDeletion ? _ -> scanPartitions(span) : _ -> sendResponse());
+                  isDeletion ? _ -> scanPartitions(partitionIndexLimit) : _ -> sendResponse());
             }));
   }
 
-  private void scanPartitions(int span) {
+  private void scanPartitions(int partitionIndexLimit) {
     runRound(
-        span,
+        partitionIndexLimit,
         (id, index) -> id.getPartition() == index,
-        moveSpan -> {
-          // A partition beyond the span has been closed, but the messages that it moved remain.
+        moveIndexLimit -> {
+          // A partition beyond the index limit has been closed, but the messages that it moved
+          // remain.
           BiPredicate<MessageId, Integer> mayHaveArrived =
               (id, index) ->
-                  id.getPartition() != index && (moveSpan > 0 || id.getPartition() >= span);
-          runRound(Math.max(span, moveSpan), mayHaveArrived, _ -> sendResponse());
+                  id.getPartition() != index
+                      && (moveIndexLimit > 0 || id.getPartition() >= partitionIndexLimit);
+          runRound(
+              Math.max(partitionIndexLimit, moveIndexLimit), mayHaveArrived, _ -> sendResponse());
         });
   }
 
   /** Reports a number above the index of every partition to which these have moved messages. */
   private void runRound(
-      int span, BiPredicate<MessageId, Integer> isForPartition, IntConsumer onDone) {
+      int partitionIndexLimit, BiPredicate<MessageId, Integer> isForPartition, IntConsumer onDone) {
     int round = roundCount++;
     List<MessageId> remainingIds = List.copyOf(Sets.difference(ids, editedIds));
     Join.<Integer, Outcome>runAll(
-        IntStream.range(0, span).boxed().toList(),
+        IntStream.range(0, partitionIndexLimit).boxed().toList(),
         (index, onOutcome, _) ->
             sendCommand(
                 round,
@@ -114,9 +117,10 @@ final class MessageEdit {
                 onOutcome),
         outcomes -> {
           outcomes.forEach(outcome -> editedIds.addAll(outcome.getMessageIdsList()));
-          onDone.accept(outcomes.stream().mapToInt(Outcome::getSpan).max().orElse(0));
+          onDone.accept(
+              outcomes.stream().mapToInt(Outcome::getPartitionIndexLimit).max().orElse(0));
         },
-        attempt::sendFailure);
+        clientRequest::sendFailure);
   }
 
   private void sendCommand(
@@ -128,18 +132,18 @@ final class MessageEdit {
     Command.SelectMessages.Builder selection =
         Command.SelectMessages.newBuilder()
             .addAllIds(selectedIds)
-            .setScansLanes(round > 0)
+            .setScansSubqueues(round > 0)
             .setSkip(isSkip);
     Command.Builder command = Command.newBuilder();
     PartitionCaller.sendStep(
-        attempt,
+        clientRequest,
         queue,
         queue.getPartition(index),
         isDeletion ? command.setDeleteMessages(selection) : command.setRedriveMessages(selection),
         round,
         reply -> {
           if (reply.hasFailure()) {
-            attempt.sendFailure(Outcomes.toUnknown(reply.getFailure()));
+            clientRequest.sendFailure(Outcomes.toUnknown(reply.getFailure()));
           } else {
             onOutcome.accept(reply.getOutcome());
           }
@@ -151,7 +155,7 @@ final class MessageEdit {
         MessageCountResponse.newBuilder().setMessageCount(editedIds.size());
     Sets.intersection(ids, editedIds).forEach(id -> result.addMessageIds(MessageIds.formatId(id)));
     Response.Builder response = Response.newBuilder();
-    attempt.sendResponse(
+    clientRequest.sendResponse(
         isDeletion ? response.setDeleteMessages(result) : response.setRedriveQueue(result));
   }
 }

@@ -22,7 +22,7 @@ import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.MessagePageToken;
 import dev.wayline.core.proto.QueueEntry;
-import dev.wayline.core.queue.ListingRules;
+import dev.wayline.core.queue.admin.ListingRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +56,7 @@ final class MessageListing {
           "dead", MessageFilter.State.DEAD);
 
   private final QueueDirectory directory;
-  private final Attempt attempt;
+  private final ClientRequest clientRequest;
   private final Consumer<Consumer<QueueEntry>> readEntry;
   private final int pageSize;
   private final MessagePageToken.Builder token;
@@ -69,12 +69,12 @@ final class MessageListing {
 
   MessageListing(
       QueueDirectory directory,
-      Attempt attempt,
+      ClientRequest clientRequest,
       ListMessagesRequest request,
       Consumer<Consumer<QueueEntry>> readEntry) {
     this.readEntry = readEntry;
     this.directory = directory;
-    this.attempt = attempt;
+    this.clientRequest = clientRequest;
     queue = directory.getRoutes(Validation.checkQueue(request.getQueue()));
     Validation.checkRange("page_size", request.getPageSize(), 0, Limits.MAX_MESSAGE_PAGE_SIZE);
     pageSize = request.getPageSize() == 0 ? DEFAULT_PAGE_SIZE : request.getPageSize();
@@ -86,30 +86,31 @@ final class MessageListing {
   }
 
   void start() {
-    MemoryPool pool = attempt.getStorage().stateMemory().getListingPool();
+    MemoryPool pool = clientRequest.getStorage().stateMemory().getListingPool();
     long memoryBytes =
         ListingRules.computeMaxMemoryBytes(pageSize, MAX_PAGE_BYTES, /* mustAdvance= */ true);
-    if (attempt.openReservation(pool).tryGrowTo(memoryBytes, /* maxFraction= */ 0.5)) {
+    if (clientRequest.openReservation(pool).tryGrowTo(memoryBytes, /* maxFraction= */ 0.5)) {
       startRound();
     } else {
-      attempt.sendFailure(
+      clientRequest.sendFailure(
           Failures.create(
               FailureCode.OVERLOADED, "Too many message listings are in progress; retry"));
     }
   }
 
   /**
-   * Each round reads the catalog, because moves can have reached partitions beyond an older span.
+   * Each round reads the catalog, because moves can have reached partitions beyond an older index
+   * limit.
    */
   private void startRound() {
     readEntry.accept(
         entry -> {
           queue = directory.updateQueue(entry);
-          if (queue.entry().getSpan() < token.getFilter().getLastSequencesCount()) {
+          if (queue.entry().getPartitionIndexLimit() < token.getFilter().getLastSequencesCount()) {
             // A closed partition is not asked, but the messages that it has moved remain.
             token.setHasMoves(true);
           }
-          if (token.hasStart() && token.getPartition() < queue.entry().getSpan()) {
+          if (token.hasStart() && token.getPartition() < queue.entry().getPartitionIndexLimit()) {
             readPartitions(
                 List.of(new Read(token.getPartition(), pageSize)), token.getPartition() + 1);
           } else {
@@ -141,7 +142,7 @@ final class MessageListing {
   private void estimateCounts() {
     token.clearStart();
     List<Read> estimates =
-        IntStream.range(token.getPartition(), queue.entry().getSpan())
+        IntStream.range(token.getPartition(), queue.entry().getPartitionIndexLimit())
             .mapToObj(index -> new Read(index, 0))
             .toList();
     sendReads(estimates, this::selectPartitions);
@@ -193,7 +194,7 @@ final class MessageListing {
   }
 
   private void finishStep() {
-    if (token.getPartition() < queue.entry().getSpan()) {
+    if (token.getPartition() < queue.entry().getPartitionIndexLimit()) {
       if (messagesById.isEmpty() && !token.hasStart() && ++stepCount < MAX_STEP_COUNT) {
         estimateCounts();
       } else {
@@ -221,21 +222,21 @@ final class MessageListing {
                   .setMaxBytes(MAX_PAGE_BYTES / reads.size())
                   .setMustAdvance(read.equals(reads.getFirst()));
           PartitionCaller.sendCommand(
-              attempt,
+              clientRequest,
               queue,
               queue.getPartition(read.index),
               Command.newBuilder().setListMessages(list),
-              attempt.onSuccess(reply -> onPage.accept(reply.getMessagePage())));
+              clientRequest.onSuccess(reply -> onPage.accept(reply.getMessagePage())));
         },
         pages -> {
           token.setHasMoves(token.getHasMoves() || Iterables.any(pages, MessagePage::getHasMoves));
           onPages.accept(pages);
         },
-        attempt::sendFailure);
+        clientRequest::sendFailure);
   }
 
   private void sendPage(String nextPageToken) {
-    attempt.sendResponse(
+    clientRequest.sendResponse(
         Response.newBuilder()
             .setListMessages(
                 ListMessagesResponse.newBuilder()

@@ -12,7 +12,7 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
-import dev.wayline.core.queue.PartitionLocality;
+import dev.wayline.core.queue.relay.PartitionLocality;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.task.TaskRules;
 import java.util.function.Consumer;
@@ -37,7 +37,7 @@ final class NextDequeue {
    */
   private static final int MIGRATION_DIVISOR = 4;
 
-  private final Attempt attempt;
+  private final ClientRequest clientRequest;
   private final QueueRoutes queue;
   private final Receipt receipt;
   private final PartitionRef partition;
@@ -48,8 +48,8 @@ final class NextDequeue {
   private @Nullable Reply reply;
   private Runnable replyListener = Runnables.doNothing();
 
-  NextDequeue(Attempt attempt, QueueRoutes queue, Receipt receipt, NextMessages next) {
-    this.attempt = attempt;
+  NextDequeue(ClientRequest clientRequest, QueueRoutes queue, Receipt receipt, NextMessages next) {
+    this.clientRequest = clientRequest;
     this.queue = queue;
     this.receipt = receipt;
     this.partition = queue.getPartition(receipt.getPartition(), receipt.getInShard());
@@ -70,7 +70,7 @@ final class NextDequeue {
       return;
     }
 
-    if (attempt.isFirstAttempt()) {
+    if (clientRequest.isFirstAttempt()) {
       Command.ConcurrentCompletion.Builder completion =
           Command.ConcurrentCompletion.newBuilder()
               .setSequence(receipt.getSequence())
@@ -93,7 +93,7 @@ final class NextDequeue {
       }
     } else if (reply.hasFailure()) {
       // Nothing is recorded, so another attempt may have taken messages, or may take them later.
-      attempt.sendFailure(Outcomes.toUnknown(reply.getFailure()));
+      clientRequest.sendFailure(Outcomes.toUnknown(reply.getFailure()));
     } else {
       onMessages.accept(PartitionCaller.toDequeueResponse(reply));
     }
@@ -104,15 +104,15 @@ final class NextDequeue {
    * consumers without feedback, so it cannot oscillate.
    */
   private int drawSelector() {
-    Storage storage = attempt.getStorage();
+    Storage storage = clientRequest.getStorage();
     RandomGenerator random = storage.loop().getRandom();
 
     String address =
         random.nextInt(MIGRATION_DIVISOR) == 0
             ? storage.config().address()
-            : attempt.getSender().getOwnerAddress(partitionRoot);
+            : clientRequest.getSender().getOwnerAddress(partitionRoot);
     return PartitionLocality.computeSelector(
-        attempt.getSender(), queue, address, random.nextLong());
+        clientRequest.getSender(), queue, address, random.nextLong());
   }
 
   private static boolean isRefusedAsEarly(Reply result) {
@@ -122,7 +122,7 @@ final class NextDequeue {
   private void sendDequeue(Command.Dequeue.Builder operation) {
     isOpen = true;
     PartitionCaller.sendCommand(
-        attempt,
+        clientRequest,
         queue,
         partition,
         Command.newBuilder().setDequeue(operation),

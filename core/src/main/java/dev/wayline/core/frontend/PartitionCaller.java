@@ -30,30 +30,34 @@ final class PartitionCaller {
     this.directory = directory;
   }
 
-  /** Finds or creates the queue {@code name}. A failure ends {@code attempt}. */
-  void openQueue(Attempt attempt, String name, Consumer<QueueRoutes> onOpen) {
-    directory.openQueue(name, attempt::getRemainingMillis, onOpen, attempt::sendFailure);
+  /** Finds or creates the queue {@code name}. A failure ends {@code clientRequest}. */
+  void openQueue(ClientRequest clientRequest, String name, Consumer<QueueRoutes> onOpen) {
+    directory.openQueue(
+        name, clientRequest::getRemainingMillis, onOpen, clientRequest::sendFailure);
   }
 
   /**
-   * Reads the present entry of the queue {@code name}, without creating it. Its version and span
-   * are 0 if it never existed. A failure ends {@code attempt}.
+   * Reads the present entry of the queue {@code name}, without creating it. Its version and index
+   * limit are 0 if it never existed. A failure ends {@code clientRequest}.
    */
   static void findQueue(
-      Attempt attempt, QueueDirectory directory, String name, Consumer<QueueRoutes> onFound) {
+      ClientRequest clientRequest,
+      QueueDirectory directory,
+      String name,
+      Consumer<QueueRoutes> onFound) {
     // Without a request key, the catalog records nothing.
     Command.Builder lookup =
         QueueDirectory.newCommand(name)
-            .setRecordSpan(Command.Empty.getDefaultInstance())
-            .setTimeoutMs(attempt.getRemainingMillis());
-    attempt
+            .setRecordIndexLimit(Command.Empty.getDefaultInstance())
+            .setTimeoutMs(clientRequest.getRemainingMillis());
+    clientRequest
         .getSender()
         .sendCommand(
             RootId.CATALOG,
             lookup,
             reply -> {
               if (reply.hasFailure() && reply.getFailure().getCode() != FailureCode.NOT_FOUND) {
-                attempt.sendFailure(reply.getFailure());
+                clientRequest.sendFailure(reply.getFailure());
               } else {
                 reply.getQueuesList().forEach(directory::updateQueue);
                 onFound.accept(directory.getRoutes(name));
@@ -63,28 +67,32 @@ final class PartitionCaller {
 
   /** Sends a command to one partition, and returns the key of its record. */
   static RequestKey sendCommand(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes queue,
       PartitionRef partition,
       Command.Builder command,
       Consumer<Reply> onReply) {
-    return sendStep(attempt, queue, partition, command, 0, onReply);
+    return sendStep(clientRequest, queue, partition, command, 0, onReply);
   }
 
   void followRedirects(
-      Attempt attempt, QueueRoutes queue, int index, Command.Builder command, Callback callback) {
-    followRedirects(attempt, queue, index, command, 0, callback);
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      int index,
+      Command.Builder command,
+      Callback callback) {
+    followRedirects(clientRequest, queue, index, command, 0, callback);
   }
 
   private void followRedirects(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes queue,
       int index,
       Command.Builder command,
       int redirectCount,
       Callback callback) {
     sendStep(
-        attempt,
+        clientRequest,
         queue,
         queue.getPartition(index),
         command,
@@ -96,7 +104,7 @@ final class PartitionCaller {
           if (outcome.hasRedirectPartition()
               && (command.hasEnqueue() || command.getDequeue().getFollowsRedirects())) {
             followRedirects(
-                attempt,
+                clientRequest,
                 newest,
                 outcome.getRedirectPartition(),
                 command,
@@ -120,7 +128,7 @@ final class PartitionCaller {
 
   /** As {@link #sendCommand}, with a record of its own for each {@code stepIndex}. */
   static RequestKey sendStep(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes queue,
       PartitionRef partition,
       Command.Builder command,
@@ -128,7 +136,7 @@ final class PartitionCaller {
       Consumer<Reply> onReply) {
     RootId root = RootId.forPartition(queue.format(), partition);
     long salt = getRootSalt(root) + (command.getDequeue().getIsNext() ? NEXT_SALT : 0) + stepIndex;
-    return attempt.sendCommand(root, command.setQueue(queue.entry()), salt, onReply);
+    return clientRequest.sendCommand(root, command.setQueue(queue.entry()), salt, onReply);
   }
 
   static long getRootSalt(RootId root) {

@@ -1,12 +1,12 @@
 package dev.wayline.core.frontend;
 
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.admission.AdmissionQueue;
-import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.queue.HeldPollCounts;
+import dev.wayline.core.queue.scaling.HeldPollCounts;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,32 +44,35 @@ final class PartitionWindows {
   }
 
   /** Submits an enqueue that can reach only the first partitions of its queue. */
-  void submitEnqueue(Attempt attempt, QueueRoutes queue, PendingCall enqueue, Runnable onTimeout) {
+  void submitEnqueue(
+      ClientRequest clientRequest, QueueRoutes queue, PendingCall enqueue, Runnable onTimeout) {
     Window window = getWindow(queue, 0, /* isForPolls= */ false);
     if (window.hasFreeSlot()) {
       window.sendCall(enqueue);
     } else if (!enqueue.tryRedirect()) {
-      Demand demand = attempt.createDemand();
+      AdmissionClass admissionClass = clientRequest.createAdmissionClass();
       window.waitingCalls.addCall(
-          demand,
+          admissionClass,
           () -> window.tryStart(enqueue),
-          demand.maxDelayMillis() - attempt.getElapsedMillis(),
+          admissionClass.maxDelayMillis() - clientRequest.getElapsedMillis(),
           onTimeout);
     }
   }
 
-  void submitDequeue(Attempt attempt, QueueRoutes queue, int partitionIndex, PendingCall dequeue) {
+  void submitDequeue(
+      ClientRequest clientRequest, QueueRoutes queue, int partitionIndex, PendingCall dequeue) {
     Window window = getWindow(queue, partitionIndex, /* isForPolls= */ true);
     // A retry may have deliveries to replay.
-    if (window.hasFreeSlot() || !attempt.isFirstLongPoll()) {
+    if (window.hasFreeSlot() || !clientRequest.isFirstLongPoll()) {
       window.sendCall(dequeue);
     } else if (!dequeue.tryRedirect()) {
       Cancellable wait =
-          window.waitingCalls.addCall(attempt.createDemand(), () -> window.tryStart(dequeue));
+          window.waitingCalls.addCall(
+              clientRequest.createAdmissionClass(), () -> window.tryStart(dequeue));
       if (!window.isReporting) {
         scheduleReport(queue, window, storage.loop().getRandom().nextLong());
       }
-      attempt.awaitWaitEnd(
+      clientRequest.awaitWaitEnd(
           () -> {
             wait.cancel();
             // Only the partition can tell that there is no message. The call no longer waits there.

@@ -13,7 +13,7 @@ final class PolicyOperations {
 
   private PolicyOperations() {}
 
-  static void putPolicy(Attempt attempt, PutKeyPolicyRequest request) {
+  static void putPolicy(ClientRequest clientRequest, PutKeyPolicyRequest request) {
     KeyPolicy policy =
         KeyPolicy.newBuilder()
             .setPrefix(checkPrefix(request.hasPrefix(), request.getPrefix()))
@@ -22,29 +22,30 @@ final class PolicyOperations {
                     "history_count", request.getHistoryCount(), 0, Limits.MAX_HISTORY_COUNT))
             .setRetentionMs(checkRetention(request.getRetentionMs()))
             .build();
-    identifyRequest(attempt, policy.getPrefix(), request.getRequestId(), request.getFirstAttempt());
-    attempt.sendCommand(
+    identifyRequest(
+        clientRequest, policy.getPrefix(), request.getRequestId(), request.getFirstAttempt());
+    clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setPutKeyPolicy(policy),
-        attempt.respondWith((response, _) -> response.setPutKeyPolicy(policy)));
+        clientRequest.respondWith((response, _) -> response.setPutKeyPolicy(policy)));
   }
 
-  static void deletePolicy(Attempt attempt, DeleteKeyPolicyRequest request) {
+  static void deletePolicy(ClientRequest clientRequest, DeleteKeyPolicyRequest request) {
     String prefix = checkPrefix(request.hasPrefix(), request.getPrefix());
-    identifyRequest(attempt, prefix, request.getRequestId(), request.getFirstAttempt());
-    attempt.sendCommand(
+    identifyRequest(clientRequest, prefix, request.getRequestId(), request.getFirstAttempt());
+    clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setDeleteKeyPolicy(prefix),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, _) ->
                 response.setDeleteKeyPolicy(DeleteKeyPolicyResponse.getDefaultInstance())));
   }
 
-  static void listPolicies(Attempt attempt) {
-    attempt.sendCommand(
+  static void listPolicies(ClientRequest clientRequest) {
+    clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListKeyPolicies(Command.Empty.getDefaultInstance()),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) ->
                 response
                     .getListKeyPoliciesBuilder()
@@ -52,8 +53,8 @@ final class PolicyOperations {
   }
 
   private static void identifyRequest(
-      Attempt attempt, String prefix, String requestId, boolean isFirstAttempt) {
-    attempt.identifyRequest("policy/" + prefix, requestId, isFirstAttempt);
+      ClientRequest clientRequest, String prefix, String requestId, boolean isFirstAttempt) {
+    clientRequest.identifyRequest("policy/" + prefix, requestId, isFirstAttempt);
   }
 
   /** A forgotten prefix must not expire every key. */

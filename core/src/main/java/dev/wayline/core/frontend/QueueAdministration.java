@@ -29,7 +29,7 @@ import dev.wayline.core.proto.Command.Empty;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.QueueCounts;
+import dev.wayline.core.queue.admin.QueueCounts;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -48,27 +48,27 @@ final class QueueAdministration {
     this.directory = directory;
   }
 
-  void configureQueue(Attempt attempt, ConfigureQueueRequest request) {
-    attempt.identifyQueueRequest(
+  void configureQueue(ClientRequest clientRequest, ConfigureQueueRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     checkSettings(request.getSettings());
     changeSettings(
-        attempt,
+        clientRequest,
         QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(request.getSettings()),
         Response.Builder::setConfigureQueue);
   }
 
-  void updateQueueSettings(Attempt attempt, UpdateQueueSettingsRequest request) {
-    attempt.identifyQueueRequest(
+  void updateQueueSettings(ClientRequest clientRequest, UpdateQueueSettingsRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     QueueSettingsUpdate update = request.getSettings();
     if (update.hasPartitions()) {
       Validation.checkRange("partitions", update.getPartitions(), 1, Limits.MAX_PARTITION_COUNT);
     }
     checkSettings(QueueSettingsRules.applyUpdate(update, QueueSettings.getDefaultInstance()));
-    attempt.requireLevel4("UpdateQueueSettings");
+    clientRequest.requireLevel4("UpdateQueueSettings");
     changeSettings(
-        attempt,
+        clientRequest,
         QueueDirectory.newCommand(request.getQueue()).setUpdateQueueSettings(update),
         Response.Builder::setUpdateQueueSettings);
   }
@@ -83,32 +83,35 @@ final class QueueAdministration {
 
   /** The catalog decides on the count, because a retry must get its record whatever that is now. */
   private void changeSettings(
-      Attempt attempt,
+      ClientRequest clientRequest,
       Command.Builder command,
       BiFunction<Response.Builder, QueueDescription, Response.Builder> setter) {
     Runnable send =
         () ->
-            attempt.sendCommand(
+            clientRequest.sendCommand(
                 RootId.CATALOG,
                 command,
-                attempt.onSuccess(reply -> announceSettings(attempt, reply, setter)));
+                clientRequest.onSuccess(reply -> announceSettings(clientRequest, reply, setter)));
     boolean setsOrder =
         command.getConfigureQueue().getOrderedByKey()
             || command.getUpdateQueueSettings().getOrderedByKey();
-    if (!setsOrder || !attempt.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+    if (!setsOrder
+        || !clientRequest.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
       send.run();
       return;
     }
     // Messages that arrive after their partition's count are converted in the background.
     PartitionCaller.findQueue(
-        attempt,
+        clientRequest,
         directory,
         command.getQueue().getName(),
         queue ->
             runPartitionSteps(
-                attempt,
+                clientRequest,
                 queue.entry(),
-                queue.entry().getSettings().getOrderedByKey() ? 0 : queue.entry().getSpan(),
+                queue.entry().getSettings().getOrderedByKey()
+                    ? 0
+                    : queue.entry().getPartitionIndexLimit(),
                 Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
                 (_, replies) -> {
                   GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
@@ -119,7 +122,7 @@ final class QueueAdministration {
   }
 
   private void announceSettings(
-      Attempt attempt,
+      ClientRequest clientRequest,
       Reply catalogReply,
       BiFunction<Response.Builder, QueueDescription, Response.Builder> setter) {
     QueueDescription.Builder result = describeQueue(catalogReply.getQueues(0)).toBuilder();
@@ -128,61 +131,61 @@ final class QueueAdministration {
       result.setSettings(catalogReply.getOutcome().getSettings());
     }
     runPartitionSteps(
-        attempt,
+        clientRequest,
         catalogReply,
         Command.newBuilder().setUpdateQueue(EMPTY),
-        (_, _) -> attempt.sendResponse(setter.apply(Response.newBuilder(), result.build())));
+        (_, _) -> clientRequest.sendResponse(setter.apply(Response.newBuilder(), result.build())));
   }
 
-  void getQueue(Attempt attempt, GetQueueRequest request) {
+  void getQueue(ClientRequest clientRequest, GetQueueRequest request) {
     findQueue(
-        attempt,
+        clientRequest,
         Validation.checkQueue(request.getQueue()),
         reply ->
             countMessages(
-                attempt,
+                clientRequest,
                 reply,
-                counts -> attempt.sendResponse(Response.newBuilder().setGetQueue(counts))));
+                counts -> clientRequest.sendResponse(Response.newBuilder().setGetQueue(counts))));
   }
 
   /** Reports the catalog's reply if it has an entry, which may be that of a deleted queue. */
-  private static void findQueue(Attempt attempt, String name, Consumer<Reply> onFound) {
-    attempt.sendCommand(
+  private static void findQueue(ClientRequest clientRequest, String name, Consumer<Reply> onFound) {
+    clientRequest.sendCommand(
         RootId.CATALOG,
         QueueDirectory.newCommand(name).setFindQueue(EMPTY),
         reply -> {
           if (reply.getQueuesCount() == 0) {
-            attempt.sendFailure(reply.getFailure());
+            clientRequest.sendFailure(reply.getFailure());
           } else {
             onFound.accept(reply);
           }
         });
   }
 
-  /** Fails {@code attempt} for a deleted queue, unless messages wait in it. */
+  /** Fails {@code clientRequest} for a deleted queue, unless messages wait in it. */
   private void countMessages(
-      Attempt attempt, Reply catalogReply, Consumer<GetQueueResponse> onCounts) {
+      ClientRequest clientRequest, Reply catalogReply, Consumer<GetQueueResponse> onCounts) {
     runPartitionSteps(
-        attempt,
+        clientRequest,
         catalogReply,
         Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
         (queue, replies) -> {
           GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
           if (catalogReply.hasFailure() && QueueCounts.countStored(counts) == 0) {
-            attempt.sendFailure(catalogReply.getFailure());
+            clientRequest.sendFailure(catalogReply.getFailure());
           } else {
             onCounts.accept(counts);
           }
         });
   }
 
-  void listQueues(Attempt attempt, ListQueuesRequest request) {
+  void listQueues(ClientRequest clientRequest, ListQueuesRequest request) {
     Validation.checkName("prefix", request.getPrefix());
     Validation.checkName("page_token", request.getPageToken());
-    attempt.sendCommand(
+    clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListQueues(request),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) ->
                 response.setListQueues(
                     ListQueuesResponse.newBuilder()
@@ -192,28 +195,28 @@ final class QueueAdministration {
                                 reply.getQueuesList(), QueueAdministration::describeQueue)))));
   }
 
-  void listMessages(Attempt attempt, ListMessagesRequest request) {
+  void listMessages(ClientRequest clientRequest, ListMessagesRequest request) {
     Consumer<Consumer<QueueEntry>> readEntry =
         onEntry ->
             findQueue(
-                attempt,
+                clientRequest,
                 request.getQueue(),
                 reply -> {
                   if (reply.hasFailure()) {
-                    countMessages(attempt, reply, _ -> onEntry.accept(reply.getQueues(0)));
+                    countMessages(clientRequest, reply, _ -> onEntry.accept(reply.getQueues(0)));
                   } else {
                     onEntry.accept(reply.getQueues(0));
                   }
                 });
-    new MessageListing(directory, attempt, request, readEntry).start();
+    new MessageListing(directory, clientRequest, request, readEntry).start();
   }
 
-  void deleteMessages(Attempt attempt, DeleteMessagesRequest request) {
-    attempt.identifyQueueRequest(
+  void deleteMessages(ClientRequest clientRequest, DeleteMessagesRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     new MessageEdit(
             directory,
-            attempt,
+            clientRequest,
             request.getQueue(),
             request.getMessageIdsList(),
             /* isDeletion= */ true,
@@ -221,18 +224,18 @@ final class QueueAdministration {
         .start();
   }
 
-  void purgeQueue(Attempt attempt, PurgeQueueRequest request) {
-    attempt.identifyQueueRequest(
+  void purgeQueue(ClientRequest clientRequest, PurgeQueueRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     runSteps(
-        attempt,
-        QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
+        clientRequest,
+        QueueDirectory.newCommand(request.getQueue()).setRecordIndexLimit(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
         (_, replies) -> Response.newBuilder().setPurgeQueue(sumCounts(replies)));
   }
 
-  void redriveQueue(Attempt attempt, RedriveQueueRequest request) {
-    attempt.identifyQueueRequest(
+  void redriveQueue(ClientRequest clientRequest, RedriveQueueRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     if (request.getMessageIdsCount() > 0) {
       if (request.getAll()) {
@@ -240,7 +243,7 @@ final class QueueAdministration {
       }
       new MessageEdit(
               directory,
-              attempt,
+              clientRequest,
               request.getQueue(),
               request.getMessageIdsList(),
               /* isDeletion= */ false,
@@ -249,110 +252,114 @@ final class QueueAdministration {
       return;
     }
     runSteps(
-        attempt,
-        QueueDirectory.newCommand(request.getQueue()).setRecordSpan(EMPTY),
+        clientRequest,
+        QueueDirectory.newCommand(request.getQueue()).setRecordIndexLimit(EMPTY),
         Command.newBuilder().setRedrive(EMPTY),
         (_, replies) -> Response.newBuilder().setRedriveQueue(sumCounts(replies)));
   }
 
-  void deleteQueue(Attempt attempt, DeleteQueueRequest request) {
-    attempt.identifyQueueRequest(
+  void deleteQueue(ClientRequest clientRequest, DeleteQueueRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     runSteps(
-        attempt,
+        clientRequest,
         QueueDirectory.newCommand(request.getQueue()).setDeleteQueue(EMPTY),
         Command.newBuilder().setPurge(EMPTY),
         (_, replies) -> Response.newBuilder().setDeleteQueue(sumCounts(replies)));
   }
 
   private void runSteps(
-      Attempt attempt,
+      ClientRequest clientRequest,
       Command.Builder catalogCommand,
       Command.Builder partitionCommand,
       BiFunction<QueueRoutes, List<Reply>, Response.Builder> createResponse) {
-    attempt.sendCommand(
+    clientRequest.sendCommand(
         RootId.CATALOG,
         catalogCommand,
-        attempt.onSuccess(
+        clientRequest.onSuccess(
             reply ->
                 runPartitionSteps(
-                    attempt,
+                    clientRequest,
                     reply,
                     partitionCommand,
                     (queue, replies) ->
-                        attempt.sendResponse(createResponse.apply(queue, replies)))));
+                        clientRequest.sendResponse(createResponse.apply(queue, replies)))));
   }
 
   private void runPartitionSteps(
-      Attempt attempt,
+      ClientRequest clientRequest,
       Reply catalogReply,
       Command.Builder command,
       BiConsumer<QueueRoutes, List<Reply>> onReplies) {
     QueueEntry entry = catalogReply.getQueues(0);
-    // A record without a span is from when the queue had its initial partitions.
-    int span =
-        catalogReply.getOutcome().hasSpan()
-            ? catalogReply.getOutcome().getSpan()
+    // A record without an index limit is from when the queue had its initial partitions.
+    int partitionIndexLimit =
+        catalogReply.getOutcome().hasPartitionIndexLimit()
+            ? catalogReply.getOutcome().getPartitionIndexLimit()
             : entry.getInitialPartitionCount();
-    runPartitionSteps(attempt, entry, span, command, onReplies);
+    runPartitionSteps(clientRequest, entry, partitionIndexLimit, command, onReplies);
   }
 
   private void runPartitionSteps(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueEntry entry,
-      int span,
+      int partitionIndexLimit,
       Command.Builder command,
       BiConsumer<QueueRoutes, List<Reply>> onReplies) {
     QueueRoutes queue = directory.updateQueue(entry);
     Consumer<List<Reply>> respond = all -> onReplies.accept(queue.withEntry(entry), all);
     sendToPartitions(
-        attempt,
+        clientRequest,
         queue,
-        span,
+        partitionIndexLimit,
         command,
         0,
-        replies -> followMoves(attempt, queue, command, replies, respond));
+        replies -> followMoves(clientRequest, queue, command, replies, respond));
   }
 
   /**
    * Sends a second round where moves require one. A message can leave a partition before its purge,
    * and reach another after that one's; it never moves again, so the second round finds it. Counts
-   * are read again if the span has grown since the catalog answered.
+   * are read again if the index limit has grown since the catalog answered.
    */
   private static void followMoves(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes queue,
       Command.Builder command,
       List<Reply> replies,
       Consumer<List<Reply>> next) {
-    int span = replies.stream().mapToInt(reply -> reply.getOutcome().getSpan()).max().orElse(0);
+    int partitionIndexLimit =
+        replies.stream()
+            .mapToInt(reply -> reply.getOutcome().getPartitionIndexLimit())
+            .max()
+            .orElse(0);
     if (command.hasPurge()) {
       sendToPartitions(
-          attempt,
+          clientRequest,
           queue,
-          span,
+          partitionIndexLimit,
           command,
           1,
           later -> next.accept(Stream.concat(replies.stream(), later.stream()).toList()));
-    } else if (span > replies.size()) {
-      sendToPartitions(attempt, queue, span, command, 1, next);
+    } else if (partitionIndexLimit > replies.size()) {
+      sendToPartitions(clientRequest, queue, partitionIndexLimit, command, 1, next);
     } else {
       next.accept(replies);
     }
   }
 
   private static void sendToPartitions(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes queue,
-      int span,
+      int partitionIndexLimit,
       Command.Builder command,
       int round,
       Consumer<List<Reply>> next) {
     Join.<PartitionRef, Reply>runAll(
-        IntStream.range(0, span).mapToObj(queue::getPartition).toList(),
+        IntStream.range(0, partitionIndexLimit).mapToObj(queue::getPartition).toList(),
         (partition, onReply, onFailure) ->
             PartitionCaller.sendStep(
-                attempt,
+                clientRequest,
                 queue,
                 partition,
                 command.clone(),
@@ -367,7 +374,8 @@ final class QueueAdministration {
         next,
         // Other roots may have applied their parts.
         failure ->
-            attempt.sendFailure(command.hasGetCounts() ? failure : Outcomes.toUnknown(failure)));
+            clientRequest.sendFailure(
+                command.hasGetCounts() ? failure : Outcomes.toUnknown(failure)));
   }
 
   private static MessageCountResponse sumCounts(List<Reply> replies) {

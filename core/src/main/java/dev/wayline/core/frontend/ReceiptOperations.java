@@ -25,7 +25,7 @@ import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskId;
-import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.queue.partition.Receipts;
 import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.task.TaskRules;
@@ -69,8 +69,8 @@ final class ReceiptOperations {
       Function<Command.Settle.Builder, Command.Builder> forPartition,
       Function<Holder, Command.Builder> forTask) {}
 
-  void ackMessages(Attempt attempt, AckRequest request) {
-    attempt.identifyQueueRequest(
+  void ackMessages(ClientRequest clientRequest, AckRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Operation operation =
         new Operation(
@@ -78,7 +78,7 @@ final class ReceiptOperations {
             holder ->
                 Command.newBuilder().setComplete(Command.Complete.newBuilder().setHolder(holder)));
     runOperation(
-        attempt,
+        clientRequest,
         request.getQueue(),
         request.getReceiptsList(),
         operation,
@@ -86,8 +86,8 @@ final class ReceiptOperations {
         Response.Builder::setAck);
   }
 
-  void nackMessages(Attempt attempt, NackRequest request) {
-    attempt.identifyQueueRequest(
+  void nackMessages(ClientRequest clientRequest, NackRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int delayMillis = Validation.checkDelay(request.getDelayMs());
     Validation.checkError(request.getError(), request.getReceiptsCount());
@@ -106,7 +106,7 @@ final class ReceiptOperations {
             settle -> Command.newBuilder().setNack(settle.mergeFrom(nack.build())),
             holder -> Command.newBuilder().setRelease(release.setHolder(holder)));
     runOperation(
-        attempt,
+        clientRequest,
         request.getQueue(),
         request.getReceiptsList(),
         operation,
@@ -114,8 +114,8 @@ final class ReceiptOperations {
         Response.Builder::setNack);
   }
 
-  void extendVisibility(Attempt attempt, ExtendRequest request) {
-    attempt.identifyQueueRequest(
+  void extendVisibility(ClientRequest clientRequest, ExtendRequest request) {
+    clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     int visibilityMillis = Validation.checkTtl("visibility_ms", request.getVisibilityMs());
     Operation operation =
@@ -126,7 +126,7 @@ final class ReceiptOperations {
                     .setRenew(
                         Command.Renew.newBuilder().setHolder(holder).setTtlMs(visibilityMillis)));
     runOperation(
-        attempt,
+        clientRequest,
         request.getQueue(),
         request.getReceiptsList(),
         operation,
@@ -140,7 +140,7 @@ final class ReceiptOperations {
    * {@link InvalidRequestException}.
    */
   static void loadRoutes(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueDirectory directory,
       String queue,
       List<String> texts,
@@ -155,14 +155,14 @@ final class ReceiptOperations {
       return;
     }
     PartitionCaller.findQueue(
-        attempt,
+        clientRequest,
         directory,
         queue,
         routes -> {
           try {
             next.accept(routes);
           } catch (InvalidRequestException e) {
-            attempt.sendFailure(e.toFailure());
+            clientRequest.sendFailure(e.toFailure());
           }
         });
   }
@@ -195,7 +195,7 @@ final class ReceiptOperations {
   }
 
   private void runOperation(
-      Attempt attempt,
+      ClientRequest clientRequest,
       String queue,
       List<String> texts,
       Operation operation,
@@ -203,15 +203,15 @@ final class ReceiptOperations {
       BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     Validation.checkBatchCount("receipts", texts.size());
     loadRoutes(
-        attempt,
+        clientRequest,
         directory,
         queue,
         texts,
-        routes -> settleReceipts(attempt, routes, texts, operation, nextMessages, setter));
+        routes -> settleReceipts(clientRequest, routes, texts, operation, nextMessages, setter));
   }
 
   private static void settleReceipts(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes routes,
       List<String> texts,
       Operation operation,
@@ -239,12 +239,12 @@ final class ReceiptOperations {
         nextMessages == null || groups.isEmpty()
             ? null
             : new NextDequeue(
-                attempt, routes, receipts[groups.getFirst().getFirst()], nextMessages);
+                clientRequest, routes, receipts[groups.getFirst().getFirst()], nextMessages);
     Join.<List<Integer>, Reply>runAll(
         groups,
         (indexes, onReply, onFailure) ->
             sendReceipts(
-                attempt,
+                clientRequest,
                 routes,
                 groups.size() == 1 ? next : null,
                 Lists.transform(indexes, index -> receipts[index]),
@@ -265,19 +265,20 @@ final class ReceiptOperations {
           ReceiptsResponse.Builder result =
               ReceiptsResponse.newBuilder().addAllResults(Arrays.asList(results));
           if (next == null) {
-            attempt.sendResponse(setter.apply(Response.newBuilder(), result.build()));
+            clientRequest.sendResponse(setter.apply(Response.newBuilder(), result.build()));
           } else {
             next.awaitMessages(
                 messages ->
-                    attempt.sendResponse(
+                    clientRequest.sendResponse(
                         setter.apply(Response.newBuilder(), result.setNext(messages).build())));
           }
         },
-        failure -> attempt.sendFailure(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
+        failure ->
+            clientRequest.sendFailure(groups.size() == 1 ? failure : Outcomes.toUnknown(failure)));
   }
 
   private static void sendReceipts(
-      Attempt attempt,
+      ClientRequest clientRequest,
       QueueRoutes queue,
       @Nullable NextDequeue next,
       List<Receipt> receipts,
@@ -293,7 +294,7 @@ final class ReceiptOperations {
       root = RootId.forPartition(queue.format(), partition);
       record =
           PartitionCaller.sendCommand(
-              attempt,
+              clientRequest,
               queue,
               partition,
               operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(sent)),
@@ -305,12 +306,12 @@ final class ReceiptOperations {
       Command.Builder command =
           operation.forTask.apply(getHolder(queue, sent.getFirst())).setKey(first.getKey());
       record =
-          attempt.sendCommand(
+          clientRequest.sendCommand(
               root,
               command,
               salt,
               command.hasRelease()
-                  ? addHandOver(attempt, queue, command.build(), onReply)
+                  ? addResultTransfer(clientRequest, queue, command.build(), onReply)
                   : onReply);
     }
     if (next != null) {
@@ -340,8 +341,8 @@ final class ReceiptOperations {
   }
 
   /** Returns a callback that has the task's partition commit a nack before {@code onReply} runs. */
-  private static Consumer<Reply> addHandOver(
-      Attempt attempt, QueueRoutes queue, Command release, Consumer<Reply> onReply) {
+  private static Consumer<Reply> addResultTransfer(
+      ClientRequest clientRequest, QueueRoutes queue, Command release, Consumer<Reply> onReply) {
     Holder holder = release.getRelease().getHolder();
     RootId partitionRoot = RootId.forPartition(queue.format(), holder.getTask().getPartition());
     if (partitionRoot.equals(RootId.forKey(queue.format(), release.getKey()))) {
@@ -352,7 +353,7 @@ final class ReceiptOperations {
         onReply.accept(reply);
         return;
       }
-      attempt.sendHandOver(
+      clientRequest.sendTaskResult(
           TaskRules.createResult(release.getKey(), holder, release), reply, onReply);
     };
   }

@@ -41,16 +41,20 @@ final class RedirectRecorder {
    * ended.
    */
   void redirectPoll(
-      Attempt attempt, QueueRoutes queue, int index, int targetIndex, Runnable sendPoll) {
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      int index,
+      int targetIndex,
+      Runnable sendPoll) {
 
     RootId root = queue.getRoot(index);
     Command.Redirect redirect =
         Command.Redirect.newBuilder()
-            .setRequest(attempt.createRecordKey(PartitionCaller.getRootSalt(root)))
+            .setRequest(clientRequest.createRecordKey(PartitionCaller.getRootSalt(root)))
             .setTargetPartition(targetIndex)
             .build();
-    PendingPoll poll = new PendingPoll(attempt, redirect, sendPoll);
-    attempt.awaitWaitEnd(() -> poll.finishPoll(Outcome.getDefaultInstance()));
+    PendingPoll poll = new PendingPoll(clientRequest, redirect, sendPoll);
+    clientRequest.awaitWaitEnd(() -> poll.finishPoll(Outcome.getDefaultInstance()));
     PartitionId id = new PartitionId(queue.entry().getName(), index);
     List<PendingPoll> polls = pollsByPartition.computeIfAbsent(id, _ -> new ArrayList<>());
     if (polls.isEmpty()) {
@@ -90,11 +94,11 @@ final class RedirectRecorder {
   private static final class PendingPoll {
     final Command.Redirect redirect;
     boolean isFinished;
-    private final Attempt attempt;
+    private final ClientRequest clientRequest;
     private final Runnable sendPoll;
 
-    PendingPoll(Attempt attempt, Command.Redirect redirect, Runnable sendPoll) {
-      this.attempt = attempt;
+    PendingPoll(ClientRequest clientRequest, Command.Redirect redirect, Runnable sendPoll) {
+      this.clientRequest = clientRequest;
       this.redirect = redirect;
       this.sendPoll = sendPoll;
     }
@@ -105,7 +109,7 @@ final class RedirectRecorder {
       }
       isFinished = true;
       if (recorded.hasRedirectPartition()) {
-        attempt.sendResponse(
+        clientRequest.sendResponse(
             Response.newBuilder()
                 .setDequeue(
                     DequeueResponse.newBuilder()

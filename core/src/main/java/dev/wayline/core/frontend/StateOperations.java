@@ -51,38 +51,38 @@ final class StateOperations {
     this.waitingReads = new AdmissionQueue(storage.loop(), storage.counters());
   }
 
-  void putState(Attempt attempt, PutStateRequest request) {
+  void putState(ClientRequest clientRequest, PutStateRequest request) {
     stageValue(
-        attempt,
+        clientRequest,
         request.getKey(),
         request.getToken(),
         getWriteSequence(request),
         request.getData(),
-        preparePut(attempt, request));
+        preparePut(clientRequest, request));
   }
 
-  Service.Upload openUpload(Attempt attempt, PutStateRequest header) {
+  Service.Upload openUpload(ClientRequest clientRequest, PutStateRequest header) {
     ValueWriter writer =
         createWriter(
-            attempt,
+            clientRequest,
             header.getKey(),
             header.getToken(),
             getWriteSequence(header),
-            preparePut(attempt, header));
-    writer.setInputEndListener(attempt::setArrivalMillis);
+            preparePut(clientRequest, header));
+    writer.setInputEndListener(clientRequest::setArrivalMillis);
     writer.write(header.getData(), () -> {});
     return writer;
   }
 
   /** Stages a value that has arrived whole. See {@code Blob} for {@code writeSequence}. */
   void stageValue(
-      Attempt attempt,
+      ClientRequest clientRequest,
       String key,
       long token,
       long writeSequence,
       ByteString data,
       Consumer<NewState> onStaged) {
-    ValueWriter writer = createWriter(attempt, key, token, writeSequence, onStaged);
+    ValueWriter writer = createWriter(clientRequest, key, token, writeSequence, onStaged);
     Validation.checkSize(
         "byte count of a state that is not streamed",
         data.size(),
@@ -90,7 +90,7 @@ final class StateOperations {
 
     writer.writeWhole(data);
     if (!writer.isInline()) {
-      attempt.startTimer(writer::abort);
+      clientRequest.startTimer(writer::abort);
     }
     writer.finish();
   }
@@ -102,9 +102,9 @@ final class StateOperations {
     return text;
   }
 
-  void deleteState(Attempt attempt, DeleteStateRequest request) {
+  void deleteState(ClientRequest clientRequest, DeleteStateRequest request) {
     LeaseOperations.identifyRequest(
-        attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+        clientRequest, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     Command.WriteState.Builder write = createWrite(request.getToken(), request.getSequence());
     if (request.hasExpectedVersion()) {
       write.setExpectedVersion(request.getExpectedVersion());
@@ -112,28 +112,28 @@ final class StateOperations {
     if (request.hasMaxVersion()) {
       write.setMaxVersion(request.getMaxVersion());
     }
-    attempt.sendToKey(
+    clientRequest.sendToKey(
         request.getKey(),
         Command.newBuilder().setWriteState(write),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) ->
                 response.setDeleteState(
                     DeleteStateResponse.newBuilder().setVersion(reply.getOutcome().getVersion()))));
   }
 
-  void getState(Attempt attempt, GetStateRequest request) {
+  void getState(ClientRequest clientRequest, GetStateRequest request) {
     String key = Validation.checkKey(request.getKey());
-    attempt.sendToKey(
+    clientRequest.sendToKey(
         key,
-        prepareRead(attempt, request),
-        attempt.onSuccess(
+        prepareRead(clientRequest, request),
+        clientRequest.onSuccess(
             reply -> {
               if (!reply.hasBlob()
                   || reply.getState().getSize() > Limits.MAX_UNSTREAMED_STATE_BYTES) {
-                attempt.sendResponse(Response.newBuilder().setGetState(reply.getState()));
+                clientRequest.sendResponse(Response.newBuilder().setGetState(reply.getState()));
               } else {
                 new WholeValueRead(
-                        attempt,
+                        clientRequest,
                         memory.responses(),
                         sink -> new ValueReader(chunkLoader, sender, key, sink))
                     .start(reply, waitingReads);
@@ -144,29 +144,30 @@ final class StateOperations {
   Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
     ValueReader reader = new ValueReader(chunkLoader, sender, request.getKey(), sink);
-    Attempt attempt =
-        new Attempt(storage, sender, Request.newBuilder().setGetState(request).build(), _ -> {});
-    attempt.sendCommand(
-        root, prepareRead(attempt, request).setKey(request.getKey()), reader::start);
+    ClientRequest clientRequest =
+        new ClientRequest(
+            storage, sender, Request.newBuilder().setGetState(request).build(), _ -> {});
+    clientRequest.sendCommand(
+        root, prepareRead(clientRequest, request).setKey(request.getKey()), reader::start);
     return () -> {
       reader.cancel();
-      attempt.cancel();
+      clientRequest.cancel();
     };
   }
 
-  static void listVersions(Attempt attempt, ListStateVersionsRequest request) {
+  static void listVersions(ClientRequest clientRequest, ListStateVersionsRequest request) {
     Validation.checkKey(request.getKey());
-    attempt.sendToKey(
+    clientRequest.sendToKey(
         request.getKey(),
         Command.newBuilder().setListStateVersions(Empty.getDefaultInstance()),
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) -> response.setListStateVersions(reply.getStateVersions())));
   }
 
   /** Validates the request, and returns what to do with its value once that is staged. */
-  private Consumer<NewState> preparePut(Attempt attempt, PutStateRequest request) {
+  private Consumer<NewState> preparePut(ClientRequest clientRequest, PutStateRequest request) {
     LeaseOperations.identifyRequest(
-        attempt, request.getKey(), request.getRequestId(), request.getFirstAttempt());
+        clientRequest, request.getKey(), request.getRequestId(), request.getFirstAttempt());
     if (!SHA256_PATTERN.matcher(request.getSha256()).matches()) {
       throw Validation.createInvalid("sha256 must be 64 hexadecimal digits");
     }
@@ -182,16 +183,19 @@ final class StateOperations {
     if (request.hasMaxVersion()) {
       write.setMaxVersion(request.getMaxVersion());
     }
-    return state -> publishValue(attempt, request, write.build(), state);
+    return state -> publishValue(clientRequest, request, write.build(), state);
   }
 
   private void publishValue(
-      Attempt attempt, PutStateRequest request, Command.WriteState write, NewState state) {
+      ClientRequest clientRequest,
+      PutStateRequest request,
+      Command.WriteState write,
+      NewState state) {
     String key = request.getKey();
     String sha256 = Digests.formatHex(state.getValue().getSha256());
     PutStateResponse.Builder result = PutStateResponse.newBuilder().setSha256(sha256);
     Consumer<Reply> respond =
-        attempt.respondWith(
+        clientRequest.respondWith(
             (response, reply) ->
                 response.setPutState(result.setVersion(reply.getOutcome().getVersion())));
     Consumer<Reply> onReply = respond.andThen(reply -> deleteIfRefused(key, state, reply));
@@ -207,10 +211,11 @@ final class StateOperations {
       onReply.accept(Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
     } else if (request.getStage()) {
       result.setStagedState(sha256);
-      attempt.sendToKey(
+      clientRequest.sendToKey(
           key, Command.newBuilder().setStageState(write.getHolder()).setNewState(state), onReply);
     } else {
-      attempt.sendToKey(key, Command.newBuilder().setWriteState(write).setNewState(state), onReply);
+      clientRequest.sendToKey(
+          key, Command.newBuilder().setWriteState(write).setNewState(state), onReply);
     }
   }
 
@@ -229,7 +234,11 @@ final class StateOperations {
   }
 
   private ValueWriter createWriter(
-      Attempt attempt, String key, long token, long writeSequence, Consumer<NewState> onStaged) {
+      ClientRequest clientRequest,
+      String key,
+      long token,
+      long writeSequence,
+      Consumer<NewState> onStaged) {
     return new ValueWriter(
         storage,
         memory.requests(),
@@ -238,7 +247,7 @@ final class StateOperations {
         token,
         writeSequence,
         onStaged,
-        attempt::sendFailure);
+        clientRequest::sendFailure);
   }
 
   private static Command.WriteState.Builder createWrite(long token, long sequence) {
@@ -252,14 +261,14 @@ final class StateOperations {
   }
 
   /** Validates the request, sets the attempt's wait, and returns the command. */
-  private static Command.Builder prepareRead(Attempt attempt, GetStateRequest request) {
+  private static Command.Builder prepareRead(ClientRequest clientRequest, GetStateRequest request) {
     if (request.hasVersion() && request.hasAfterVersion()) {
       throw Validation.createInvalid("version excludes after_version");
     }
     if (request.getWaitMs() != 0 && !request.hasAfterVersion()) {
       throw Validation.createInvalid("wait_ms needs after_version; 0 waits for any state");
     }
-    attempt.setWait(request.getWaitMs());
+    clientRequest.setWait(request.getWaitMs());
     Command.ReadState.Builder read = Command.ReadState.newBuilder();
     if (request.hasVersion()) {
       read.setVersion(request.getVersion());

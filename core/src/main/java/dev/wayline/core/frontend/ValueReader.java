@@ -2,7 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.admission.Demand;
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.frontend.ChunkLoader.ChunkPointer;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -22,7 +22,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private static final int WINDOW_CHUNK_COUNT = 4;
 
   private final ChunkLoader loader;
-  private final BlobHolder holder;
+  private final BlobPin holder;
   private final RootId root;
   private final String key;
   private final DownloadSink sink;
@@ -44,7 +44,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   ValueReader(ChunkLoader loader, CommandSender sender, String key, DownloadSink sink) {
     this.loader = loader;
     this.root = sender.getKeyRoot(key);
-    this.holder = new BlobHolder(loader.storage(), sender, root);
+    this.holder = new BlobPin(loader.storage(), sender, root);
     this.key = key;
     this.sink = sink;
   }
@@ -56,7 +56,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
       failRead(reply.getFailure());
     } else if (!isFinished) {
       if (reply.hasBlob()) {
-        holder.holdBlob(reply.getBlob().getNonce());
+        holder.pinBlob(reply.getBlob().getNonce());
       }
       isRecheckingChunk = tryAddDamagedChunk();
       if (!isRecheckingChunk) {
@@ -171,7 +171,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private void awaitCurrentChunk() {
     if (!isWaitingForMemory) {
       isWaitingForMemory = true;
-      memoryWait = loader.waiters().submitCall(Demand.TRANSFER, this::tryLoadCurrentChunk);
+      memoryWait = loader.waiters().submitCall(AdmissionClass.TRANSFER, this::tryLoadCurrentChunk);
     }
   }
 

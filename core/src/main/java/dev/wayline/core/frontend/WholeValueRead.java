@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.admission.AdmissionQueue;
-import dev.wayline.core.admission.Demand;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.Service.DownloadSink;
@@ -19,7 +19,7 @@ import java.util.function.Function;
 final class WholeValueRead implements DownloadSink, Cancellable {
   private static final double MAX_FRACTION = 0.5;
 
-  private final Attempt attempt;
+  private final ClientRequest clientRequest;
   private final MemoryPool pool;
   private final MemoryPool.Reservation reservation;
   private final ValueReader reader;
@@ -27,8 +27,10 @@ final class WholeValueRead implements DownloadSink, Cancellable {
   private Cancellable memoryWait = Cancellable.NONE;
 
   WholeValueRead(
-      Attempt attempt, MemoryPool pool, Function<DownloadSink, ValueReader> createReader) {
-    this.attempt = attempt;
+      ClientRequest clientRequest,
+      MemoryPool pool,
+      Function<DownloadSink, ValueReader> createReader) {
+    this.clientRequest = clientRequest;
     this.pool = pool;
     this.reservation = pool.openReservation();
     this.reader = createReader.apply(this);
@@ -37,10 +39,10 @@ final class WholeValueRead implements DownloadSink, Cancellable {
   void start(Reply pointer, AdmissionQueue waitingReads) {
     // A value above the bound still gets its turn on a tiny heap.
     long byteCount = Math.min(pointer.getState().getSize(), pool.getCapacityBytes() / 3);
-    attempt.startTimer(this);
+    clientRequest.startTimer(this);
     memoryWait =
         waitingReads.submitCall(
-            Demand.TRANSFER,
+            AdmissionClass.TRANSFER,
             () -> {
               boolean isReserved = reservation.tryGrowTo(byteCount, MAX_FRACTION);
               if (isReserved) {
@@ -70,13 +72,13 @@ final class WholeValueRead implements DownloadSink, Cancellable {
 
   @Override
   public void onComplete() {
-    attempt.sendResponse(Response.newBuilder().setGetState(state));
+    clientRequest.sendResponse(Response.newBuilder().setGetState(state));
     cancel();
   }
 
   @Override
   public void onFailure(Failure failure) {
     cancel();
-    attempt.sendFailure(failure);
+    clientRequest.sendFailure(failure);
   }
 }

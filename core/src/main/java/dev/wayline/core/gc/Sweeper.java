@@ -1,7 +1,7 @@
 package dev.wayline.core.gc;
 
 import dev.wayline.core.async.Pipeline;
-import dev.wayline.core.membership.Owner;
+import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.objectstore.RootId;

@@ -4,11 +4,11 @@ import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NewMessage;
-import dev.wayline.core.lane.Runs;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.Group;
-import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.NewBatches;
+import dev.wayline.core.queue.storage.EnqueuedBatches;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -79,13 +79,13 @@ public final class GroupFollowUps {
   private static FollowUps.Batch editMessages(
       FollowUps.Batch batch, ObjIntConsumer<NewMessage.Builder> edit) {
     List<NewMessage> messages =
-        Runs.decodeMessages(
-            Envelope.parseVerified(batch.getRuns(), NewRuns.parser()).getRunsList());
+        EnqueuedBatches.decodeMessages(
+            Envelope.parseVerified(batch.getBatches(), NewBatches.parser()).getBatchesList());
     for (int index = 0; index < messages.size(); index++) {
       NewMessage.Builder message = messages.get(index).toBuilder();
       edit.accept(message, index);
       messages.set(index, message.build());
     }
-    return batch.toBuilder().setRuns(Runs.serializeMessages(messages)).build();
+    return batch.toBuilder().setBatches(EnqueuedBatches.serializeMessages(messages)).build();
   }
 }

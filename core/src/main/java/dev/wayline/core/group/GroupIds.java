@@ -4,7 +4,7 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.proto.GroupTallyOrBuilder;
+import dev.wayline.core.proto.MemberCountsOrBuilder;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.RowKey;
@@ -23,11 +23,11 @@ public final class GroupIds {
   }
 
   /** Returns a root that is loaded after every change of owner, even if no client uses it. */
-  public static RootId getHome(Format format, String group) {
+  public static RootId getGroupRoot(Format format, String group) {
     return getRoot(format, toMember(group));
   }
 
-  public static List<RootId> listHomes(Format format) {
+  public static List<RootId> listGroupRoots(Format format) {
     return format.getShardCount() == 0
         ? List.of(RootId.CATALOG)
         : IntStream.range(0, format.getShardCount()).mapToObj(RootId::forShard).toList();
@@ -62,9 +62,9 @@ public final class GroupIds {
     return kind.toKey().withDigest(hashName(group));
   }
 
-  static RowKey toRowKey(RowKind kind, GroupTallyOrBuilder tally) {
-    return toRowKey(kind, tally.getGroup())
-        .withDigest(getDigest(tally.getMember()))
-        .withInt(tally.getMember().getIndex());
+  static RowKey toRowKey(RowKind kind, MemberCountsOrBuilder memberCounts) {
+    return toRowKey(kind, memberCounts.getGroup())
+        .withDigest(getDigest(memberCounts.getMember()))
+        .withInt(memberCounts.getMember().getIndex());
   }
 }

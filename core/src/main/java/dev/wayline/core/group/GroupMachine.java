@@ -16,7 +16,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Group;
 import dev.wayline.core.proto.GroupPhase;
-import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.MemberCounts;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
@@ -37,8 +37,9 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
- * One group in its home, from its creation until every member has dropped its tally. A close, a
- * cancel and a read each wait for a round that starts after them, and concurrent ones share it.
+ * One group in its group root, from its creation until every member has dropped its count record. A
+ * close, a cancel and a read each wait for a round that starts after them, and concurrent ones
+ * share it.
  */
 final class GroupMachine {
   private static final int ROUND_CONCURRENCY = 256;
@@ -49,7 +50,7 @@ final class GroupMachine {
   private final Context context;
   private final Root root;
   private final RowKey key;
-  private final Map<RowKey, GroupTally> talliesByKey = new LinkedHashMap<>();
+  private final Map<RowKey, MemberCounts> countsByKey = new LinkedHashMap<>();
   private Deque<Call> waitingCalls = new ArrayDeque<>(0);
   private GroupRules.Summary summary = GroupRules.Summary.EMPTY;
   private boolean isInRound;
@@ -63,7 +64,7 @@ final class GroupMachine {
   record Context(
       Root root,
       CommandSender sender,
-      Tallies tallies,
+      GroupCountsTable groupCountsTable,
       RetainedRows retained,
       FollowUpReader followUpReader,
       ObjLongConsumer<ByteString> outbox,
@@ -84,31 +85,32 @@ final class GroupMachine {
   }
 
   boolean hasMembers() {
-    return !talliesByKey.isEmpty();
+    return !countsByKey.isEmpty();
   }
 
-  void loadTally(RowKey memberKey, GroupTally tally) {
-    summary = summary.replaceTally(talliesByKey.put(memberKey, tally), tally);
+  void loadCounts(RowKey memberKey, MemberCounts memberCounts) {
+    summary = summary.replaceCounts(countsByKey.put(memberKey, memberCounts), memberCounts);
   }
 
-  /** Adds a member unless the group has ended, and returns its initial tally. */
-  GroupTally addMember(PartitionRef member) {
-    GroupTally tally = createTally(getGroup(), member);
-    recordTally(tally);
-    return tally;
+  /** Adds a member unless the group has ended, and returns its initial count record. */
+  MemberCounts addMember(PartitionRef member) {
+    MemberCounts memberCounts = createCounts(getGroup(), member);
+    recordCounts(memberCounts);
+    return memberCounts;
   }
 
-  /** Stores {@code tally} unless a newer one of its member is known. */
-  void recordTally(GroupTally tally) {
-    RowKey memberKey = GroupIds.toRowKey(RowKind.GROUP_MEMBER, tally);
-    GroupTally known = talliesByKey.get(memberKey);
+  /** Stores {@code memberCounts} unless a newer one of its member is known. */
+  void recordCounts(MemberCounts memberCounts) {
+    RowKey memberKey = GroupIds.toRowKey(RowKind.GROUP_MEMBER, memberCounts);
+    MemberCounts known = countsByKey.get(memberKey);
     if (getGroup().hasFinalCounts()
-        || (known != null && known.getRevision() >= tally.getRevision())) {
+        || (known != null && known.getRevision() >= memberCounts.getRevision())) {
       return;
     }
-    loadTally(memberKey, tally);
-    root.getTable().putResident(memberKey, Entry.newBuilder().setGroupTally(tally).build());
-    recordFailure(tally.getRemovalReason());
+    loadCounts(memberKey, memberCounts);
+    root.getTable()
+        .putResident(memberKey, Entry.newBuilder().setMemberCounts(memberCounts).build());
+    recordFailure(memberCounts.getRemovalReason());
     if (getEntry().getDeadlineMs() < root.getClockMillis() + Limits.GROUP_RETENTION_MILLIS) {
       putGroup(getGroup());
     }
@@ -159,17 +161,19 @@ final class GroupMachine {
     String reason =
         "The group waited for the group \"" + group.getName() + "\", which " + predicate;
     for (String held : group.getHeldGroupsList()) {
-      context.tallies.countEvent(member, held, TallyEvent.ADDED, 1);
-      context.tallies.countRemoval(member, held, 1, () -> reason);
+      context.groupCountsTable.countEvent(member, held, GroupEvent.ADDED, 1);
+      context.groupCountsTable.countRemoval(member, held, 1, () -> reason);
     }
-    endHolds(group);
+    endReservations(group);
   }
 
-  private void endHolds(Group group) {
+  private void endReservations(Group group) {
     PartitionRef member = GroupIds.toMember(group.getName());
     group
         .getHeldGroupsList()
-        .forEach(held -> context.tallies.countEvent(member, held, TallyEvent.HOLD_ENDED, 1));
+        .forEach(
+            held ->
+                context.groupCountsTable.countEvent(member, held, GroupEvent.RESERVATION_ENDED, 1));
   }
 
   /** Answers {@code call} once every member has committed the present phase. */
@@ -203,8 +207,8 @@ final class GroupMachine {
   /** Loads the selected members of a closed group, whose lost owners may not have reported. */
   void loadMembers(Predicate<RootId> isSelected) {
     if (getGroup().getPhase() != GroupPhase.OPEN) {
-      talliesByKey.values().stream()
-          .map(tally -> GroupIds.getRoot(root.getFormat(), tally.getMember()))
+      countsByKey.values().stream()
+          .map(memberCounts -> GroupIds.getRoot(root.getFormat(), memberCounts.getMember()))
           .filter(isSelected)
           .forEach(context.sender::requestLoad);
     }
@@ -229,11 +233,11 @@ final class GroupMachine {
   private void runRound(Group announced, Deque<Call> calls) {
     GroupRules.Summary before = summary;
     Pipeline.runSteps(
-        talliesByKey.values().stream()
-            .map(tally -> createTally(announced, tally.getMember()))
+        countsByKey.values().stream()
+            .map(memberCounts -> createCounts(announced, memberCounts.getMember()))
             .toList(),
         ROUND_CONCURRENCY,
-        (tally, onDone) -> syncMember(tally, 0, onDone),
+        (memberCounts, onDone) -> syncMember(memberCounts, 0, onDone),
         () -> {
           switch (GroupRules.decideRound(announced, before, getGroup(), summary)) {
             case GroupRules.Continue(Group next) -> {
@@ -256,10 +260,10 @@ final class GroupMachine {
         });
   }
 
-  private void syncMember(GroupTally announced, int failureCount, Runnable onDone) {
+  private void syncMember(MemberCounts announced, int failureCount, Runnable onDone) {
     context.sender.sendCommand(
         GroupIds.getRoot(root.getFormat(), announced.getMember()),
-        Command.newBuilder().setSyncTally(announced),
+        Command.newBuilder().setSyncCounts(announced),
         root.getScope()
             .guardCallback(
                 reply -> {
@@ -267,20 +271,20 @@ final class GroupMachine {
                     retryLater(failureCount, () -> syncMember(announced, failureCount + 1, onDone));
                     return;
                   }
-                  if (reply.hasGroupTally()) {
-                    recordTally(reply.getGroupTally());
+                  if (reply.hasMemberCounts()) {
+                    recordCounts(reply.getMemberCounts());
                   } else {
-                    recordMissingTally(announced);
+                    recordMissingCounts(announced);
                   }
                   onDone.run();
                 }));
   }
 
-  /** A member that has reported counts lacks its tally only after a rollback. */
-  private void recordMissingTally(GroupTally empty) {
-    GroupTally known = talliesByKey.get(GroupIds.toRowKey(RowKind.GROUP_MEMBER, empty));
+  /** A member that has reported counts lacks its count record only after a rollback. */
+  private void recordMissingCounts(MemberCounts empty) {
+    MemberCounts known = countsByKey.get(GroupIds.toRowKey(RowKind.GROUP_MEMBER, empty));
     if (known != null && GroupRules.predatesRecovery(known, root.getNumberFloor())) {
-      recordTally(empty.toBuilder().setRevision(root.getNumberFloor()).build());
+      recordCounts(empty.toBuilder().setRevision(root.getNumberFloor()).build());
     }
   }
 
@@ -355,7 +359,7 @@ final class GroupMachine {
     }
     if (GroupRules.isFinished(ended)) {
       root.getStorage().counters().incrementCounter(Counter.FINISHED_GROUPS);
-      endHolds(group);
+      endReservations(group);
     } else if (ended.getHasFailed()) {
       root.getStorage().counters().incrementCounter(Counter.FAILED_GROUPS);
       failHeldGroups(group, "failed");
@@ -374,7 +378,7 @@ final class GroupMachine {
   private void sendFollowUps(ByteString payload) {
     PartitionRef member = GroupIds.toMember(getGroup().getName());
     ByteString followUps = GroupFollowUps.selectFollowUps(payload, getGroup(), getStatus());
-    context.tallies.countFollowUps(member, followUps);
+    context.groupCountsTable.countFollowUps(member, followUps);
     context.outbox.accept(followUps, member.getHigh());
     root.requestCommit();
   }
@@ -389,7 +393,7 @@ final class GroupMachine {
           sendStatus(calls);
           context.retained.putRow(
               endedKey, Entry.newBuilder().setGroup(group), Limits.GROUP_RETENTION_MILLIS);
-          talliesByKey.keySet().forEach(root.getTable()::removeResident);
+          countsByKey.keySet().forEach(root.getTable()::removeResident);
           root.getTable().removeResident(key);
           root.requestCommit();
           context.onArchived.accept(group.getName());
@@ -418,8 +422,8 @@ final class GroupMachine {
     return requireNonNull(root.getTable().getResident(key));
   }
 
-  private static GroupTally createTally(Group group, PartitionRef member) {
-    return GroupTally.newBuilder()
+  private static MemberCounts createCounts(Group group, PartitionRef member) {
+    return MemberCounts.newBuilder()
         .setGroup(group.getName())
         .setNonce(group.getNonce())
         .setMember(member)

@@ -9,16 +9,16 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.core.proto.Group;
-import dev.wayline.core.proto.GroupCounts;
 import dev.wayline.core.proto.GroupPhase;
-import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.GroupTotals;
+import dev.wayline.core.proto.MemberCounts;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.Collection;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** When a group ends, as pure functions of its row and its members' tallies. */
+/** When a group ends, as pure functions of its row and its members' count records. */
 public final class GroupRules {
   static final String CANCEL_REASON = "The group was cancelled";
   static final String IDLE_REASON = "The group was open, empty and unchanged for 14 days";
@@ -29,29 +29,29 @@ public final class GroupRules {
 
   private GroupRules() {}
 
-  /** What the home knows of all members at one time. */
-  record Summary(int memberCount, long revisionSum, GroupCounts counts) {
-    static final Summary EMPTY = new Summary(0, 0, GroupCounts.getDefaultInstance());
+  /** What the group root knows of all members at one time. */
+  record Summary(int memberCount, long revisionSum, GroupTotals counts) {
+    static final Summary EMPTY = new Summary(0, 0, GroupTotals.getDefaultInstance());
 
     /** {@code previous} is null for a new member. */
-    Summary replaceTally(@Nullable GroupTally previous, GroupTally tally) {
-      GroupTally removed = requireNonNullElse(previous, GroupTally.getDefaultInstance());
-      ToLongFunction<ToLongFunction<GroupCounts>> update =
+    Summary replaceCounts(@Nullable MemberCounts previous, MemberCounts memberCounts) {
+      MemberCounts removed = requireNonNullElse(previous, MemberCounts.getDefaultInstance());
+      ToLongFunction<ToLongFunction<GroupTotals>> update =
           field ->
               field.applyAsLong(counts)
-                  + field.applyAsLong(tally.getCounts())
+                  + field.applyAsLong(memberCounts.getCounts())
                   - field.applyAsLong(removed.getCounts());
       return new Summary(
           memberCount + (previous == null ? 1 : 0),
-          revisionSum + tally.getRevision() - removed.getRevision(),
-          GroupCounts.newBuilder()
-              .setAddedCount(update.applyAsLong(GroupCounts::getAddedCount))
-              .setDoneCount(update.applyAsLong(GroupCounts::getDoneCount))
-              .setRemovedCount(update.applyAsLong(GroupCounts::getRemovedCount))
-              .setSkippedCount(update.applyAsLong(GroupCounts::getSkippedCount))
-              .setStoredCount(update.applyAsLong(GroupCounts::getStoredCount))
-              .setDeadCount(update.applyAsLong(GroupCounts::getDeadCount))
-              .setHoldCount(update.applyAsLong(GroupCounts::getHoldCount))
+          revisionSum + memberCounts.getRevision() - removed.getRevision(),
+          GroupTotals.newBuilder()
+              .setAddedCount(update.applyAsLong(GroupTotals::getAddedCount))
+              .setDoneCount(update.applyAsLong(GroupTotals::getDoneCount))
+              .setRemovedCount(update.applyAsLong(GroupTotals::getRemovedCount))
+              .setSkippedCount(update.applyAsLong(GroupTotals::getSkippedCount))
+              .setStoredCount(update.applyAsLong(GroupTotals::getStoredCount))
+              .setDeadCount(update.applyAsLong(GroupTotals::getDeadCount))
+              .setReservationCount(update.applyAsLong(GroupTotals::getReservationCount))
               .build());
     }
   }
@@ -65,10 +65,12 @@ public final class GroupRules {
   /** No message is left, and none can be added. */
   record End() implements Decision {}
 
-  /** No task of the cancelled group runs any more, although a hold can still delay its end. */
+  /**
+   * No task of the cancelled group runs any more, although a reservation can still delay its end.
+   */
   record SendCancelFollowUps() implements Decision {}
 
-  /** Every member has dropped its tally, so the group needs no resident row. */
+  /** Every member has dropped its count record, so the group needs no resident row. */
   record Archive() implements Decision {}
 
   /** Returns the phase that members are told. */
@@ -76,7 +78,7 @@ public final class GroupRules {
     return group.hasFinalCounts() ? GroupPhase.ENDED : group.getPhase();
   }
 
-  /** Phases only rise, so a late reply cannot open a closed tally again. */
+  /** Phases only rise, so a late reply cannot open a closed count record again. */
   static GroupPhase mergePhases(GroupPhase first, GroupPhase second) {
     return first.getNumber() >= second.getNumber() ? first : second;
   }
@@ -96,8 +98,8 @@ public final class GroupRules {
 
   /**
    * Reports arrive in any order, so a follow-up can be reported as done before it is reported as
-   * added, and their sum proves nothing. But if no tally has changed in a round, each member had
-   * exactly that tally when the round started.
+   * added, and their sum proves nothing. But if no count record has changed in a round, each member
+   * had exactly that count record when the round started.
    *
    * @param announced the group's row when the round started
    */
@@ -115,9 +117,9 @@ public final class GroupRules {
         group.toBuilder().setIsAnnounced(getMemberPhase(group) == announced.getPhase()).build());
   }
 
-  /** Returns whether the last change of {@code tally} was before the last recovery. */
-  static boolean predatesRecovery(GroupTally tally, long numberFloor) {
-    return tally.getRevision() > 0 && tally.getRevision() < numberFloor;
+  /** Returns whether the last change of {@code memberCounts} was before the last recovery. */
+  static boolean predatesRecovery(MemberCounts memberCounts, long numberFloor) {
+    return memberCounts.getRevision() > 0 && memberCounts.getRevision() < numberFloor;
   }
 
   /**
@@ -159,13 +161,13 @@ public final class GroupRules {
     return countUnfinished(summary.counts) <= 0 && hasOnlyMessagesInTransit(summary);
   }
 
-  /** Returns whether no member stores a message or has a hold, which could still add one. */
+  /** Returns whether no member stores a message or has a reservation, which could still add one. */
   static boolean hasOnlyMessagesInTransit(Summary summary) {
-    return summary.counts.getStoredCount() + summary.counts.getHoldCount() == 0;
+    return summary.counts.getStoredCount() + summary.counts.getReservationCount() == 0;
   }
 
   static GroupStatus describeGroup(Group group, Summary summary) {
-    GroupCounts counts = group.hasFinalCounts() ? group.getFinalCounts() : summary.counts;
+    GroupTotals counts = group.hasFinalCounts() ? group.getFinalCounts() : summary.counts;
     return GroupStatus.newBuilder()
         .setGroup(group.getName())
         .setState(getStateName(group))
@@ -186,7 +188,7 @@ public final class GroupRules {
   }
 
   /** Only feature level 4 stores a reason. */
-  private static String getReason(Group group, GroupCounts counts) {
+  private static String getReason(Group group, GroupTotals counts) {
     if (!group.getReason().isEmpty() || isFinished(group)) {
       return group.getReason();
     }
@@ -228,7 +230,7 @@ public final class GroupRules {
         && summary.counts.getStoredCount() == 0;
   }
 
-  private static long countUnfinished(GroupCounts counts) {
+  private static long countUnfinished(GroupTotals counts) {
     return counts.getAddedCount()
         - counts.getDoneCount()
         - counts.getRemovedCount()

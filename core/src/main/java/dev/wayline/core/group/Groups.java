@@ -13,7 +13,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Group;
 import dev.wayline.core.proto.GroupPhase;
-import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.MemberCounts;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
@@ -38,12 +38,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The groups whose home is one root. A group is resident until it has ended, and then paged. */
+/** The groups that one root stores. A group is resident until it has ended, and then paged. */
 public final class Groups implements StateMachine {
   private static final int GROUP_LIMIT_UNDER_PRESSURE = 32;
 
   private final Root root;
-  private final Tallies tallies;
+  private final GroupCountsTable groupCountsTable;
   private final RetainedRows retained;
   private final GroupMachine.Context context;
   private final Map<String, GroupMachine> machines = new LinkedHashMap<>(0);
@@ -52,18 +52,18 @@ public final class Groups implements StateMachine {
   public Groups(
       Root root,
       CommandSender sender,
-      Tallies tallies,
+      GroupCountsTable groupCountsTable,
       RetainedRows retained,
       ObjLongConsumer<ByteString> outbox,
       LongPredicate hasOutgoing) {
     this.root = root;
-    this.tallies = tallies;
+    this.groupCountsTable = groupCountsTable;
     this.retained = retained;
     context =
         new GroupMachine.Context(
             root,
             sender,
-            tallies,
+            groupCountsTable,
             retained,
             new FollowUpReader(root, hasOutgoing),
             outbox,
@@ -72,8 +72,8 @@ public final class Groups implements StateMachine {
       machines.put(row.getEntry().getGroup().getName(), new GroupMachine(context, row.getKey()));
     }
     for (Row row : root.getTable().listResident(RowKind.GROUP_MEMBER.toKey())) {
-      GroupTally tally = row.getEntry().getGroupTally();
-      requireNonNull(machines.get(tally.getGroup())).loadTally(row.getKey(), tally);
+      MemberCounts memberCounts = row.getEntry().getMemberCounts();
+      requireNonNull(machines.get(memberCounts.getGroup())).loadCounts(row.getKey(), memberCounts);
     }
     machines.values().forEach(GroupMachine::failIfRecovered);
     machines.values().forEach(GroupMachine::startRoundIfNeeded);
@@ -82,8 +82,8 @@ public final class Groups implements StateMachine {
 
   @Override
   public void applyCall(Call call) {
-    if (call.getCommand().hasReportTallies()) {
-      recordTallies(call);
+    if (call.getCommand().hasReportCounts()) {
+      recordAllCounts(call);
     } else {
       loadGroup(call, ended -> applyToGroup(call, ended));
     }
@@ -132,7 +132,7 @@ public final class Groups implements StateMachine {
             FailureCode.UNAVAILABLE, "must wait for the activation of feature level 4");
         return;
       }
-      tallies.joinGroups(
+      groupCountsTable.joinGroups(
           GroupIds.toMember(command.getGroup()),
           command.getCreateGroup().getHeldGroupsList(),
           admission -> loadGroup(call, present -> applyRequest(call, present, admission)),
@@ -204,14 +204,15 @@ public final class Groups implements StateMachine {
   private Outcome createGroup(Command command, Outcome admission) {
     Command.CreateGroup create = command.getCreateGroup();
     PartitionRef member = GroupIds.toMember(command.getGroup());
-    if (!tallies.areOpen(member, create.getHeldGroupsList())) {
+    if (!groupCountsTable.areOpen(member, create.getHeldGroupsList())) {
       return Outcomes.isRefusal(admission)
           ? admission
           : GroupRules.decideAdmission(GroupPhase.CLOSED);
     }
     create
         .getHeldGroupsList()
-        .forEach(held -> tallies.countEvent(member, held, TallyEvent.HOLD_STARTED, 1));
+        .forEach(
+            held -> groupCountsTable.countEvent(member, held, GroupEvent.RESERVATION_STARTED, 1));
     Group.Builder group =
         Group.newBuilder()
             .setName(command.getGroup())
@@ -252,24 +253,24 @@ public final class Groups implements StateMachine {
       call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for groups");
       return;
     }
-    GroupTally tally =
+    MemberCounts memberCounts =
         machine != null
             ? machine.addMember(call.getCommand().getJoinGroup())
-            : GroupTally.newBuilder()
+            : MemberCounts.newBuilder()
                 .setPhase(ended != null ? GroupPhase.ENDED : GroupPhase.ABSENT)
                 .setIsInherited(ended != null && ended.getIsInherited())
                 .build();
-    root.confirmReply(call, Reply.newBuilder().setGroupTally(tally).build());
+    root.confirmReply(call, Reply.newBuilder().setMemberCounts(memberCounts).build());
   }
 
-  private void recordTallies(Call call) {
+  private void recordAllCounts(Call call) {
     Reply.Builder reply = Reply.newBuilder();
-    for (GroupTally tally : call.getCommand().getReportTallies().getTalliesList()) {
-      GroupMachine machine = machines.get(tally.getGroup());
-      if (machine != null && machine.getGroup().getNonce() == tally.getNonce()) {
-        machine.recordTally(tally);
+    for (MemberCounts memberCounts : call.getCommand().getReportCounts().getMemberCountsList()) {
+      GroupMachine machine = machines.get(memberCounts.getGroup());
+      if (machine != null && machine.getGroup().getNonce() == memberCounts.getNonce()) {
+        machine.recordCounts(memberCounts);
       } else {
-        reply.addEndedGroupNonces(tally.getNonce());
+        reply.addEndedGroupNonces(memberCounts.getNonce());
       }
     }
     root.confirmReply(call, reply.build());

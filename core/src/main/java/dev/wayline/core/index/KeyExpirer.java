@@ -61,7 +61,7 @@ final class KeyExpirer {
    */
   private final Set<RowKey> unchangedNames = new HashSet<>();
 
-  /** The keys that have reported being due. A search is costly, so they span pages of names. */
+  /** The keys that have reported being due. A search is costly, so they cover pages of names. */
   private final Map<RowKey, Command.ExpireKey> dueKeys = new LinkedHashMap<>();
 
   KeyExpirer(Root root, CommandSender sender, PolicyCache policies) {

@@ -37,7 +37,7 @@ final class TaskKeyScan {
   private final Queue<Entry> unreadEntries = new ArrayDeque<>(0);
   private final long startMillis;
   private HashedKeySet keys = new HashedKeySet();
-  private @Nullable RowKey position = RowKind.LANE.toKey();
+  private @Nullable RowKey position = RowKind.SUBQUEUE.toKey();
   private @Nullable Failure failure;
   private long id;
   private long addedEntryCount;
@@ -106,7 +106,7 @@ final class TaskKeyScan {
         previous != null
             && TaskKeyRules.needsPayload(entry)
             && previous.getValueCase() == entry.getValueCase()
-            && (entry.hasRun() || previous.getPayload().equals(entry.getPayload()));
+            && (entry.hasEnqueuedBatch() || previous.getPayload().equals(entry.getPayload()));
     if (!hasKnownKeys) {
       addEntry(entry);
     }
@@ -166,7 +166,7 @@ final class TaskKeyScan {
   private void readPage(RowKey start) {
     root.getTable()
         .readPaged(
-            reader -> reader.scanRows(start, RowKind.LANE.toKey().getPrefixEnd(), PAGE_BYTES),
+            reader -> reader.scanRows(start, RowKind.SUBQUEUE.toKey().getPrefixEnd(), PAGE_BYTES),
             page -> {
               page.rows().forEach(row -> addEntry(row.getEntry()));
               position = page.next();

@@ -1,5 +1,5 @@
 /**
- * The sorted names of keys, for listings and for expiry. See journal/key-index.md.
+ * The sorted names of keys, for listings and for expiry. See journal/decisions/key-index.md.
  *
  * <p>In {@code packed}, a shard stores a name in the commit that creates its key. In {@code
  * objects}, any of the index roots may have a name. It gets there from the key's owner, during the

@@ -340,7 +340,9 @@ public final class KeyMachine {
             : null;
     return result == null
         ? reply
-        : reply.toBuilder().setHandOver(Command.HandOver.newBuilder().setResult(result)).build();
+        : reply.toBuilder()
+            .setApplyTaskResult(Command.ApplyTaskResult.newBuilder().setResult(result))
+            .build();
   }
 
   private void replaceEntry(KeyRow key, Entry next, @Nullable Command command) {
@@ -360,8 +362,9 @@ public final class KeyMachine {
 
   /**
    * Rate-limits the refusals of a contended key's pollers. Otherwise the same commit's grant would
-   * queue behind them, and its release behind their next calls. See journal/hot-lease.md. Without
-   * waiters, the limit only bounds the growth of the request records.
+   * queue behind them, and its release behind their next calls. See
+   * journal/measurements/hot-lease.md. Without waiters, the limit only bounds the growth of the
+   * request records.
    */
   private void confirmRefusal(KeyRow key, Call call, Reply refusal) {
     WaiterQueue waiters = findWaiters(key.getRowKey());

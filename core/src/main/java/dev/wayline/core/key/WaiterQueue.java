@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The calls that wait for one key. It exists only in the owner's memory. Lease waiters and
  * partitions with a task take turns, each kind first in, first out. A free key is <em>reserved</em>
  * while the one whose turn it is has no call here: a waiter between two calls, or a partition that
- * was just woken.
+ * was just unblocked.
  */
 final class WaiterQueue {
   /** How long a {@code waiter_id} keeps its position between two calls. */
@@ -41,7 +41,7 @@ final class WaiterQueue {
   /** How long after a confirmed refusal the waiter's next call is expected. */
   private static final long NEXT_CALL_TIMEOUT_MILLIS = 250;
 
-  /** How long a woken partition may take to acquire the key. */
+  /** How long an unblocked partition may take to acquire the key. */
   private static final long TASK_TIMEOUT_MILLIS = 500;
 
   private static final long MIN_SILENCE_MILLIS = 2_000;
@@ -202,8 +202,8 @@ final class WaiterQueue {
   }
 
   /**
-   * The woken partition had no consumer, and the other watchers may have none either. They are all
-   * woken without a reservation; those that then find the key held watch it again.
+   * The unblocked partition had no consumer, and the other watchers may have none either. They are
+   * all unblocked without a reservation; those that then find the key held watch it again.
    */
   private void expireTaskReservation() {
     reservedPartition = null;

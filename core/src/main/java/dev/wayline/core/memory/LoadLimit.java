@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 /**
  * The limit above which a server loads no root. The budget bounds the work that a server admits
  * itself, but a survivor can inherit the work of any number of servers. Thread-safe. See
- * journal/inherited-roots.md.
+ * journal/decisions/inherited-roots.md.
  */
 public final class LoadLimit {
   /** The interval at which a waiting root calls {@link #tryAdmitWaiter}. */

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The estimated memory of a server's loaded roots, and the calls that it admits. The budget limits
  * only new work. Started work must be able to end even on a server that has taken over the roots of
- * several full ones. Thread-safe. See journal/full-server.md.
+ * several full ones. Thread-safe. See journal/decisions/full-server.md.
  */
 public final class StateMemory {
   private static final int RECORD_BYTES = 48;
@@ -199,7 +199,7 @@ public final class StateMemory {
         && workRecordReserve.tryTakeBytes(WORK_RECORD_BYTES, nowMillis);
   }
 
-  /** Admits a hand-over to a full server. One with follow-ups to many queues adds memory. */
+  /** Admits a result transfer to a full server. One with follow-ups to many queues adds memory. */
   public boolean tryAdmitFanOut(int destinationCount, long nowMillis) {
     return destinationCount <= MAX_UNLIMITED_DESTINATION_COUNT
         || fanOutReserve.tryTakeBytes(destinationCount * DESTINATION_BYTES, nowMillis);

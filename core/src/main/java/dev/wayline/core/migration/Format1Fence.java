@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
  *
  * <p>That release selects a request's partition differently, so it could apply a retry again. A
  * key's own root needs no fence: both releases find the key's records there. See
- * journal/resumed-old-servers.md.
+ * journal/decisions/resumed-old-servers.md.
  */
 record Format1Fence(Storage storage, int shardCount) {
   private static final int CONCURRENCY = 64;

@@ -118,7 +118,7 @@ public final class Format1Upgrade {
                 state.getLastSequence(),
                 state.getV1LastOutgoingNumber());
       }
-      case RUN -> getImporter().addMessages(entry.build());
+      case ENQUEUED_BATCH -> getImporter().addMessages(entry.build());
       case MESSAGE ->
           getImporter()
               .addMessages(
@@ -154,7 +154,7 @@ public final class Format1Upgrade {
     int count = queue.getSettings().getPartitions();
     return queue.toBuilder()
         .setPartitionCount(count)
-        .setSpan(count)
+        .setPartitionIndexLimit(count)
         .setInitialPartitionCount(count)
         .setRootPartitionCount(root.getFormat().getShardCount() > 0 ? count : 0)
         .build();

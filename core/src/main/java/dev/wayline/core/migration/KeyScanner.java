@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * root for its name.
  *
  * <p>A listing can lag by any time. So the scan first writes an empty key root under each prefix,
- * its <em>sentinel</em>, and repeats a listing that lacks it.
+ * its <em>existence marker</em>, and repeats a listing that lacks it.
  */
 public final class KeyScanner implements NameScan {
   private static final Logger logger = LoggerFactory.getLogger(KeyScanner.class);
@@ -48,7 +48,7 @@ public final class KeyScanner implements NameScan {
   private static final int MAX_LIST_ATTEMPT_COUNT = 10;
 
   /** Outlasts the 35 s in which an isolated server of 0.2.0 learns of the migration. */
-  private static final long SENTINEL_DELAY_MILLIS = 40_000;
+  private static final long EXISTENCE_MARKER_DELAY_MILLIS = 40_000;
 
   /** Outlasts the usual lag of a listing. It doubles with each repetition. */
   private static final long LISTING_DELAY_MILLIS = 20_000;
@@ -60,8 +60,10 @@ public final class KeyScanner implements NameScan {
   private final Consumer<ByteString> addName;
   private boolean isRunning;
 
-  /** By their prefixes: the sentinels that no listing with only readable roots has had yet. */
-  private final NavigableMap<Integer, RootId> sentinels = new TreeMap<>();
+  /**
+   * By their prefixes: the existence markers that no listing with only readable roots has had yet.
+   */
+  private final NavigableMap<Integer, RootId> existenceMarkers = new TreeMap<>();
 
   public KeyScanner(Root root, CommandSender sender, Consumer<ByteString> addName) {
     this.root = root;
@@ -82,7 +84,7 @@ public final class KeyScanner implements NameScan {
     if (!isRunning && root.getId().kind() == RootRef.Kind.SHARD) {
       root.getScope().executeTask(this::scanShard);
     } else if (!isRunning) {
-      root.getScope().scheduleTask(SENTINEL_DELAY_MILLIS, this::writeSentinels);
+      root.getScope().scheduleTask(EXISTENCE_MARKER_DELAY_MILLIS, this::writeExistenceMarkers);
     }
     isRunning = true;
     return true;
@@ -113,18 +115,18 @@ public final class KeyScanner implements NameScan {
             _ -> isRunning = false);
   }
 
-  private void writeSentinels() {
+  private void writeExistenceMarkers() {
     for (int count = getProgress().getListedPrefixCount();
         getPrefixIndex(count) < ObjectNames.PREFIX_COUNT;
         count++) {
-      sentinels.put(count, drawKeyRoot(getPrefix(count)));
+      existenceMarkers.put(count, drawKeyRoot(getPrefix(count)));
     }
     Pipeline.runSteps(
-        List.copyOf(sentinels.values()),
+        List.copyOf(existenceMarkers.values()),
         CONCURRENCY,
-        (sentinel, onDone) ->
+        (existenceMarker, onDone) ->
             sendUntilAnswered(
-                sentinel,
+                existenceMarker,
                 Command.newBuilder().setConfirm(Command.Empty.getDefaultInstance()),
                 0,
                 _ -> onDone.run()),
@@ -143,11 +145,11 @@ public final class KeyScanner implements NameScan {
     Runnable listPrefixes =
         () ->
             Pipeline.runSteps(
-                List.copyOf(sentinels.keySet()),
+                List.copyOf(existenceMarkers.keySet()),
                 1,
                 (number, onDone) -> new PrefixListing(number, onDone).listPage(null),
                 () -> {
-                  if (!sentinels.isEmpty()) {
+                  if (!existenceMarkers.isEmpty()) {
                     scheduleListings(repetitionCount + 1);
                   }
                 });
@@ -195,7 +197,7 @@ public final class KeyScanner implements NameScan {
   private final class PrefixListing {
     private final int number;
     private final Runnable onDone;
-    private boolean hasSentinel;
+    private boolean hasExistenceMarker;
     private @Nullable String problem;
 
     PrefixListing(int number, Runnable onDone) {
@@ -237,9 +239,9 @@ public final class KeyScanner implements NameScan {
     }
 
     private void readName(@Nullable RootId keyRoot, Runnable onRead) {
-      boolean isSentinel = keyRoot != null && keyRoot.equals(sentinels.get(number));
-      hasSentinel |= isSentinel;
-      if (keyRoot == null || isSentinel) {
+      boolean isExistenceMarker = keyRoot != null && keyRoot.equals(existenceMarkers.get(number));
+      hasExistenceMarker |= isExistenceMarker;
+      if (keyRoot == null || isExistenceMarker) {
         onRead.run();
         return;
       }
@@ -255,7 +257,7 @@ public final class KeyScanner implements NameScan {
     }
 
     private void finishListing() {
-      if (problem != null || !hasSentinel) {
+      if (problem != null || !hasExistenceMarker) {
         logger.warn(
             "The scan for older keys will repeat {}: {}",
             getPrefix(number),
@@ -263,10 +265,12 @@ public final class KeyScanner implements NameScan {
         root.afterCommit(onDone);
         return;
       }
-      sentinels.remove(number);
-      int listedCount = sentinels.isEmpty() ? number + 1 : sentinels.firstKey();
+      existenceMarkers.remove(number);
+      int listedCount = existenceMarkers.isEmpty() ? number + 1 : existenceMarkers.firstKey();
       saveProgress(
-          KeyScan.newBuilder().setListedPrefixCount(listedCount).setIsComplete(sentinels.isEmpty()),
+          KeyScan.newBuilder()
+              .setListedPrefixCount(listedCount)
+              .setIsComplete(existenceMarkers.isEmpty()),
           onDone);
     }
   }

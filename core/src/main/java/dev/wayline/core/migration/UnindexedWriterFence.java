@@ -20,24 +20,26 @@ import java.util.List;
  * Keeps a silent server of release 0.2.0 from acknowledging anything after the migration. It
  * indexes no names, and a new key has no root whose level would stop it.
  *
- * <p>A server that resumes holds its replies until it has extended its witness, which it cannot do
- * with an unreadable one. The marker of a recovery would make it raise the bucket's alarm.
+ * <p>A server that resumes holds its replies until it has extended its rollback marker, which it
+ * cannot do with an unreadable one. The marker of a recovery would make it raise the bucket's
+ * alarm.
  */
 record UnindexedWriterFence(Storage storage) {
   private static final int CONCURRENCY = 64;
-  private static final ByteString UNREADABLE_WITNESS = ByteString.copyFromUtf8("fenced");
+  private static final ByteString UNREADABLE_ROLLBACK_MARKER = ByteString.copyFromUtf8("fenced");
 
   void fenceServers(Iterable<Member> members, Runnable onFenced) {
     List<String> names = new ArrayList<>();
     for (Member member : members) {
       for (int index = 0; index < storage.store().getEndpointCount(); index++) {
-        names.add(ObjectNames.getWitnessName(index, member.getProcessId()));
+        names.add(ObjectNames.getRollbackMarkerName(index, member.getProcessId()));
       }
     }
-    Pipeline.runSteps(names, CONCURRENCY, (name, onDone) -> readWitness(name, 0, onDone), onFenced);
+    Pipeline.runSteps(
+        names, CONCURRENCY, (name, onDone) -> readRollbackMarker(name, 0, onDone), onFenced);
   }
 
-  private void readWitness(String name, int failureCount, Runnable onDone) {
+  private void readRollbackMarker(String name, int failureCount, Runnable onDone) {
     storage
         .store()
         .getObject(
@@ -48,9 +50,9 @@ record UnindexedWriterFence(Storage storage) {
                 return false;
               }
               if (!(result instanceof Found found)) {
-                writeWitness(name, new IfAbsent(), failureCount, onDone);
-              } else if (!found.body().equals(UNREADABLE_WITNESS)) {
-                writeWitness(name, new IfMatch(found.tag()), failureCount, onDone);
+                writeRollbackMarker(name, new IfAbsent(), failureCount, onDone);
+              } else if (!found.body().equals(UNREADABLE_ROLLBACK_MARKER)) {
+                writeRollbackMarker(name, new IfMatch(found.tag()), failureCount, onDone);
               } else {
                 onDone.run();
               }
@@ -58,13 +60,13 @@ record UnindexedWriterFence(Storage storage) {
             });
   }
 
-  private void writeWitness(
+  private void writeRollbackMarker(
       String name, Precondition precondition, int failureCount, Runnable onDone) {
     storage
         .store()
         .putObject(
             name,
-            UNREADABLE_WITNESS,
+            UNREADABLE_ROLLBACK_MARKER,
             precondition,
             Priority.URGENT,
             (result, _) -> {
@@ -74,7 +76,7 @@ record UnindexedWriterFence(Storage storage) {
                 Backoff.scheduleRetry(
                     storage.loop(),
                     failureCount + 1,
-                    () -> readWitness(name, failureCount + 1, onDone));
+                    () -> readRollbackMarker(name, failureCount + 1, onDone));
               }
               return true;
             });

@@ -26,7 +26,10 @@ public final class BucketRecovery {
   /** It keeps the floors below 2^53, which JSON readers represent exactly. */
   public static final int MAX_GENERATION = 8191;
 
-  /** That release knows no witness, so only a starting server can find and fence its servers. */
+  /**
+   * That release knows no rollback marker, so only a starting server can find and fence its
+   * servers.
+   */
   private static final String LEGACY_MESSAGE =
       "The bucket was last served by release 0.1.0. Stop those servers and start one of this"
           + " release, which upgrades the bucket and exits; then repeat this command";

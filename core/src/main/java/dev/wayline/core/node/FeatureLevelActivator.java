@@ -1,7 +1,7 @@
 package dev.wayline.core.node;
 
 import dev.wayline.core.async.Backoff;
-import dev.wayline.core.membership.Membership;
+import dev.wayline.core.cluster.membership.Membership;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;

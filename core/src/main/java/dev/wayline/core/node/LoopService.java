@@ -6,8 +6,8 @@ import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.admission.CallScheduler;
-import dev.wayline.core.admission.Demand;
 import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.frontend.Frontend;
 import dev.wayline.core.metrics.Counters;
@@ -124,7 +124,7 @@ final class LoopService implements Service {
     long startMillis = Math.min(arrivalMillis, nowMillis);
     DeferredHandle handle = new DeferredHandle();
     scheduler.queueCall(
-        Demand.ofRequest(request),
+        AdmissionClass.ofRequest(request),
         nowMillis - startMillis,
         () -> handle.setDelegate(handlers.startRequest(request, startMillis, callback)),
         () -> callback.accept(ADMISSION_TIMEOUT));

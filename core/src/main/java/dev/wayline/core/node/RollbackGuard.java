@@ -54,7 +54,8 @@ final class RollbackGuard {
 
   /**
    * Passes the newest format to {@code onOpen}, once the bucket is watched and has no alarm. {@code
-   * firstRead} may be stale, or its bucket may have been replaced before it had the witnesses.
+   * firstRead} may be stale, or its bucket may have been replaced before it had the rollback
+   * markers.
    */
   void watchBucket(Format firstRead, Consumer<Format> onOpen) {
     Consumer<Format> onFormat =
@@ -64,8 +65,8 @@ final class RollbackGuard {
           } else if (format.getBucketId() == firstRead.getBucketId()) {
             verifyBucket(format, onOpen);
           } else {
-            // The recovery that wrote this format may have fenced the new witnesses.
-            detector.checkWitnesses(storage.loop(), () -> verifyBucket(format, onOpen));
+            // The recovery that wrote this format may have fenced the new rollback markers.
+            detector.checkRollbackMarkers(storage.loop(), () -> verifyBucket(format, onOpen));
           }
         };
     detector.start(storage, store, this::handleAlarm);
@@ -74,7 +75,7 @@ final class RollbackGuard {
     Runnable confirmFormat =
         () -> new BucketFormat(storage.loop(), store, onRefused).confirmFormat(onFormat);
     Runnable onStep = Join.afterTwoCalls(confirmFormat);
-    detector.checkWitnesses(storage.loop(), onStep);
+    detector.checkRollbackMarkers(storage.loop(), onStep);
     // A recovery whose alarm this server does not see below finds this entry.
     new ProcessLog(storage.store())
         .appendProcess(storage.processClocks().getLocalProcessId(), onStep);

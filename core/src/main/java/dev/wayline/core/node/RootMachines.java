@@ -108,8 +108,8 @@ final class RootMachines implements MachineFactory {
       switch (command.getOperationCase()) {
         case COLLECT -> OrphanCollector.collectOrphans(root, call);
         case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
-        case HOLD_BLOB -> {
-          root.getStorage().deleter().holdBlob(command.getHoldBlob());
+        case PIN_BLOB -> {
+          root.getStorage().deleter().pinBlob(command.getPinBlob());
           call.sendReply(Reply.getDefaultInstance());
         }
         case FIND_TASK_KEYS -> getTaskKeyFinder().applyCall(call);
@@ -172,8 +172,8 @@ final class RootMachines implements MachineFactory {
       return new KeyClient(root, sender, keys, nameLog);
     }
 
-    private void applyLocalResult(Command.HandOver handOver) {
-      ((SharedRootMachine) queues).partitions.applyResult(handOver);
+    private void applyLocalResult(Command.ApplyTaskResult taskResult) {
+      ((SharedRootMachine) queues).partitions.applyResult(taskResult);
     }
   }
 }

@@ -5,9 +5,9 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.cluster.membership.View;
+import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.group.GroupIds;
-import dev.wayline.core.membership.Owner;
-import dev.wayline.core.membership.View;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -52,18 +52,18 @@ final class RootScanner {
   void onViewChange() {
     scheduleScan(VIEW_CHANGE_DELAY_MILLIS);
     // The router may get the new view in a task that is already queued.
-    storage.loop().execute(this::loadLostHomes);
+    storage.loop().execute(this::loadLostGroupRoots);
   }
 
-  /** Loads a lost server's homes of groups before the scan, which would delay their follow-ups. */
-  private void loadLostHomes() {
+  /** Loads a lost server's roots of groups before the scan, which would delay their follow-ups. */
+  private void loadLostGroupRoots() {
     View view = router.getView();
-    for (RootId home : GroupIds.listHomes(format)) {
-      Owner previous = previousView.placement().findOwner(home);
+    for (RootId groupRoot : GroupIds.listGroupRoots(format)) {
+      Owner previous = previousView.placement().findOwner(groupRoot);
       if (previous != null
           && !view.isOwning(previous.address())
-          && view.isOwner(storage.config().address(), home)) {
-        router.requestLoad(home);
+          && view.isOwner(storage.config().address(), groupRoot)) {
+        router.requestLoad(groupRoot);
       }
     }
     previousView = view;

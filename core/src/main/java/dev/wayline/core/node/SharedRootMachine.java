@@ -3,8 +3,8 @@ package dev.wayline.core.node;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.catalog.QueueDirectory;
+import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.group.Groups;
-import dev.wayline.core.group.Tallies;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueueEntry;
@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 final class SharedRootMachine implements StateMachine {
   final Partitions partitions;
   private final RetainedRows retained;
-  private final Tallies tallies;
+  private final GroupCountsTable groupCountsTable;
   private final Groups groups;
 
   /** The catalog's root has no partitions. It uses their outbox for its groups' follow-ups. */
@@ -36,11 +36,16 @@ final class SharedRootMachine implements StateMachine {
       KeyClient keys,
       Set<QueueEntry> announcedQueues) {
     retained = new RetainedRows(root);
-    tallies = new Tallies(root, sender);
-    partitions = new Partitions(root, sender, directory, keys, tallies, retained);
+    groupCountsTable = new GroupCountsTable(root, sender);
+    partitions = new Partitions(root, sender, directory, keys, groupCountsTable, retained);
     groups =
         new Groups(
-            root, sender, tallies, retained, partitions::addFollowUps, partitions::hasOutgoing);
+            root,
+            sender,
+            groupCountsTable,
+            retained,
+            partitions::addFollowUps,
+            partitions::hasOutgoing);
     queues =
         root.getId().equals(RootId.CATALOG)
             ? new CatalogMachine(root, sender, announcedQueues)
@@ -50,9 +55,9 @@ final class SharedRootMachine implements StateMachine {
   @Override
   public void applyCall(Call call) {
     switch (call.getCommand().getOperationCase()) {
-      case CREATE_GROUP, GET_GROUP, CLOSE_GROUP, CANCEL_GROUP, JOIN_GROUP, REPORT_TALLIES ->
+      case CREATE_GROUP, GET_GROUP, CLOSE_GROUP, CANCEL_GROUP, JOIN_GROUP, REPORT_COUNTS ->
           groups.applyCall(call);
-      case SYNC_TALLY -> tallies.answerRound(call);
+      case SYNC_COUNTS -> groupCountsTable.answerRound(call);
       default -> queues.applyCall(call);
     }
   }
@@ -65,13 +70,13 @@ final class SharedRootMachine implements StateMachine {
   @Override
   public void prepareCommit() {
     partitions.prepareCommit();
-    tallies.prepareCommit();
+    groupCountsTable.prepareCommit();
   }
 
   @Override
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
     partitions.onOwnersChanged(hasMoved);
-    tallies.onOwnersChanged(hasMoved);
+    groupCountsTable.onOwnersChanged(hasMoved);
     groups.onOwnersChanged(hasMoved);
   }
 
@@ -79,7 +84,7 @@ final class SharedRootMachine implements StateMachine {
   public boolean hasBackgroundWork() {
     return partitions.hasBackgroundWork()
         || queues.hasBackgroundWork()
-        || tallies.hasBackgroundWork()
+        || groupCountsTable.hasBackgroundWork()
         || retained.isScanning();
   }
 

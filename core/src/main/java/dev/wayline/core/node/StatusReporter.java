@@ -13,7 +13,7 @@ import dev.wayline.core.metrics.StatusHistory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
-import dev.wayline.core.queue.QueueCounts;
+import dev.wayline.core.queue.admin.QueueCounts;
 import dev.wayline.core.routing.Router;
 import java.util.List;
 import java.util.Map;

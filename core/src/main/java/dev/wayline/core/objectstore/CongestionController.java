@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Slowing down does not cure an outage or random errors. While those last, the limit only keeps
  * retries from adding to the healthy rate. Rates are requests per second. See
- * journal/congestion-control.md.
+ * journal/decisions/congestion-control.md.
  */
 final class CongestionController {
   private static final long WINDOW_MILLIS = 250;

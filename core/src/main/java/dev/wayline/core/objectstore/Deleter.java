@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * only spare slow readers a retry. What it drops or fails to delete is found later as an orphan.
  */
 public final class Deleter {
-  /** How long {@link #holdBlob} keeps a blob. */
+  /** How long {@link #pinBlob} keeps a blob. */
   public static final long HOLD_MILLIS = 40_000;
 
   private static final int MAX_HOLD_COUNT = 100_000;
@@ -61,13 +61,13 @@ public final class Deleter {
     }
   }
 
-  /** Leaves the chunk's readers time to call {@link #holdBlob}, also after a change of owner. */
+  /** Leaves the chunk's readers time to call {@link #pinBlob}, also after a change of owner. */
   public void deleteChunk(String name) {
     addDeletion(name, BLOB_GRACE_MILLIS);
   }
 
   /** Keeps a blob that is being read, whether or not its deletion has been requested yet. */
-  public void holdBlob(long nonce) {
+  public void pinBlob(long nonce) {
     holdEndMillisByNonce.putLast(nonce, loop.getMonotonicMillis() + HOLD_MILLIS);
     removeEndedHolds();
   }

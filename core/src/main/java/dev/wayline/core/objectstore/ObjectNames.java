@@ -91,15 +91,15 @@ public final class ObjectNames {
         && !name.startsWith("sentinel/", 2);
   }
 
-  public static String getWitnessName(int endpointIndex, long processId) {
-    return getWitnessPrefix(endpointIndex) + HexFormat.of().toHexDigits(processId);
+  public static String getRollbackMarkerName(int endpointIndex, long processId) {
+    return getRollbackMarkerPrefix(endpointIndex) + HexFormat.of().toHexDigits(processId);
   }
 
-  public static String getWitnessPrefix(int endpointIndex) {
+  public static String getRollbackMarkerPrefix(int endpointIndex) {
     return getPrefix(endpointIndex) + "witness/";
   }
 
-  public static String getSentinelName(int endpointIndex, long processId) {
+  public static String getExistenceMarkerName(int endpointIndex, long processId) {
     return getPrefix(endpointIndex) + "sentinel/" + HexFormat.of().toHexDigits(processId);
   }
 

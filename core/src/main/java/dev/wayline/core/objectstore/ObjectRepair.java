@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Corrects one damaged byte. A CRC32C locates it, but larger damage can imitate such a byte, so an
- * independent hash must confirm the result. See journal/bug-damaged-root-blocks-shard.md.
+ * independent hash must confirm the result. See journal/bugs/store/damaged-root-blocks-shard.md.
  */
 public final class ObjectRepair {
   private static final Logger logger = LoggerFactory.getLogger(ObjectRepair.class);
@@ -33,7 +33,7 @@ public final class ObjectRepair {
 
   /** Returns whether damage to the payload of {@code entry} would block intact messages too. */
   public static boolean needsFingerprint(Entry entry) {
-    return entry.getRun().getRemainingCount() > 1;
+    return entry.getEnqueuedBatch().getRemainingCount() > 1;
   }
 
   /** Lets readers correct {@code data}, which is at {@code location}. */

@@ -73,7 +73,7 @@ public interface StoreGuard {
 
     /**
      * As {@link #awaitVerdict}, for a commit or a deletion. A store that was interrupted meanwhile
-     * may still return the lost witness to a read, so then only a write check counts.
+     * may still return the lost rollback marker to a read, so then only a write check counts.
      */
     void awaitWriteVerdict(long checkNumber, Loop loop, Runnable task);
 
@@ -93,10 +93,13 @@ public interface StoreGuard {
   /** Runs {@code task} once a new check of each endpoint, and each interruption, has a verdict. */
   void awaitAllEndpoints(Loop loop, Runnable task);
 
-  /** A commit may reference new objects on any endpoint, so each endpoint's witness follows it. */
+  /**
+   * A commit may reference new objects on any endpoint, so each endpoint's rollback marker follows
+   * it.
+   */
   void recordCommit();
 
-  /** An idle server inherits an alarmed peer's roots, so its witnesses must be as recent. */
+  /** An idle server inherits an alarmed peer's roots, so its rollback markers must be as recent. */
   void recordPeerCommit();
 
   /** Raises the alarm, after a write has proved that an object went back. */

@@ -1,6 +1,6 @@
 /**
  * Key policies and the retention clock: stored in the catalog, and cached by every server. See
- * journal/key-expiry.md.
+ * journal/decisions/key-expiry.md.
  */
 @NullMarked
 package dev.wayline.core.policy;

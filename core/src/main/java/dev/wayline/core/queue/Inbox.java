@@ -10,11 +10,12 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.Command.Relay.Part;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.NewRun;
-import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.NewBatch;
+import dev.wayline.core.proto.NewBatches;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
-import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
+import dev.wayline.core.queue.relay.RelayRules;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
@@ -43,7 +44,7 @@ public final class Inbox {
   private final Set<RowKey> stagingSources = new HashSet<>(0);
 
   /** The new follow-ups for one partition. */
-  private record Arrival(PartitionMachine machine, Part firstPart, List<LocatedRun> runs) {}
+  private record Arrival(PartitionMachine machine, Part firstPart, List<LocatedBatch> batches) {}
 
   Inbox(Root root, Join.Step<String, PartitionMachine> partitionLoader) {
     this.root = root;
@@ -82,45 +83,52 @@ public final class Inbox {
                 call::sendFailure));
   }
 
-  /** Reports an arrival without runs if the relay must start again. */
+  /** Reports an arrival without batches if the relay must start again. */
   private void prepareArrival(
       Call call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
-    List<NewRun> runs = new ArrayList<>();
+    List<NewBatch> batches = new ArrayList<>();
     parts.forEach(
         part ->
-            runs.addAll(Envelope.parseVerified(part.getRuns(), NewRuns.parser()).getRunsList()));
+            batches.addAll(
+                Envelope.parseVerified(part.getBatches(), NewBatches.parser()).getBatchesList()));
     Runnable restartRelay =
         () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of()));
-    if (!machine.mayStore(runs)) {
+    if (!machine.mayStore(batches)) {
       machine.enqueuer.openPartition(
-          parts.getFirst().getQueue(), !Iterables.all(runs, NewRun::hasMove), call, restartRelay);
+          parts.getFirst().getQueue(),
+          !Iterables.all(batches, NewBatch::hasMove),
+          call,
+          restartRelay);
       return;
     }
-    if (!machine.enqueuer.arrivalLimit.tryAdmitCall(call, runs, restartRelay)) {
+    if (!machine.enqueuer.arrivalLimit.tryAdmitCall(call, batches, restartRelay)) {
       return;
     }
     // A follow-up was counted at its source, so no phase of its group refuses it.
     machine.enqueuer.joinGroups(
         call,
-        runs,
+        batches,
         _ ->
-            locateRuns(
+            locateBatches(
                 call,
                 machine,
-                runs,
+                batches,
                 located -> callback.accept(new Arrival(machine, parts.getFirst(), located))));
   }
 
-  private void locateRuns(
-      Call call, PartitionMachine machine, List<NewRun> runs, Consumer<List<LocatedRun>> callback) {
+  private void locateBatches(
+      Call call,
+      PartitionMachine machine,
+      List<NewBatch> batches,
+      Consumer<List<LocatedBatch>> callback) {
     RowKey source = getMarkKey(call);
     if (!stagingSources.add(source)) {
       call.sendFailure(FailureCode.UNAVAILABLE, "must wait for the items of an earlier relay");
       return;
     }
-    machine.enqueuer.locateRuns(
+    machine.enqueuer.locateBatches(
         call,
-        runs,
+        batches,
         located -> {
           stagingSources.remove(source);
           callback.accept(requireNonNullElse(located, List.of()));
@@ -142,7 +150,7 @@ public final class Inbox {
     }
     Reply.Builder reply = Reply.newBuilder();
     for (Arrival arrival : arrivals) {
-      arrival.machine.enqueuer.appendRuns(arrival.runs);
+      arrival.machine.enqueuer.appendBatches(arrival.batches);
       if (arrival.machine.getQueue().getVersion() > arrival.firstPart.getKnownQueueVersion()) {
         reply.addQueues(arrival.machine.getQueue());
       }
@@ -154,10 +162,11 @@ public final class Inbox {
 
   private boolean isPublishable(Arrival arrival) {
     // A commit while the mark was read has deleted the items, since nothing referenced them.
-    return !arrival.runs.isEmpty()
-        && arrival.machine.mayStore(Lists.transform(arrival.runs, LocatedRun::run))
+    return !arrival.batches.isEmpty()
+        && arrival.machine.mayStore(Lists.transform(arrival.batches, LocatedBatch::batch))
         && Iterables.all(
-            arrival.runs, run -> run.object() == null || root.getStager().isAdopted(run.object()));
+            arrival.batches,
+            batch -> batch.object() == null || root.getStager().isAdopted(batch.object()));
   }
 
   private void readMark(Call call, Consumer<Long> onMark) {

@@ -1,22 +1,24 @@
 package dev.wayline.core.queue;
 
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.group.Tallies;
-import dev.wayline.core.lane.Lane;
-import dev.wayline.core.lane.Lanes;
-import dev.wayline.core.lane.MessageRules;
+import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.relay.Outbox;
+import dev.wayline.core.queue.storage.MessageRules;
+import dev.wayline.core.queue.storage.Subqueue;
+import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 
 /** Writes the rows of a new partition that is its own root, from entries in any order. */
-public final class PartitionImporter implements Lane.Listener {
+public final class PartitionImporter implements Subqueue.Listener {
   private final Partition partition;
-  private final Lanes lanes;
+  private final Subqueues subqueues;
 
   public PartitionImporter(Root root, CommandSender sender) {
     Digest digest = new Digest(root.getId().high(), root.getId().low());
@@ -24,12 +26,12 @@ public final class PartitionImporter implements Lane.Listener {
         new Partition(
             root,
             sender,
-            new Tallies(root, sender),
+            new GroupCountsTable(root, sender),
             new RetainedRows(root),
             digest,
             PartitionState.getDefaultInstance(),
             () -> {});
-    lanes = new Lanes(partition, this);
+    subqueues = new Subqueues(partition, this);
   }
 
   public void setCounters(QueueEntry queue, long lastSequence, long lastOutgoingNumber) {
@@ -38,14 +40,14 @@ public final class PartitionImporter implements Lane.Listener {
         Outbox.COUNTER_KEY, Entry.newBuilder().setOutgoingNumber(lastOutgoingNumber).build());
   }
 
-  /** Adds a run or a message. */
+  /** Adds a batch or a message. */
   public void addMessages(Entry entry) {
     if (MessageRules.isInFlight(entry)) {
       partition.replaceDelivery(null, entry);
     } else {
-      // The retried lane is ordered by this number, and must follow the sequence numbers.
+      // The retried subqueue is ordered by this number, and must follow the sequence numbers.
       partition.state.setLastRetryNumber(entry.getMessage().getSequence());
-      lanes.addEntry(entry);
+      subqueues.addEntry(entry);
     }
   }
 
@@ -59,8 +61,8 @@ public final class PartitionImporter implements Lane.Listener {
 
   public void finish() {
     partition.state.setLastRetryNumber(partition.state.getLastSequence() + 1);
-    lanes.saveState();
-    lanes.close();
+    subqueues.saveState();
+    subqueues.close();
     partition.table.putResident(
         Partitions.toRowKey(partition.getRoutes().digest()),
         Entry.newBuilder().setPartition(partition.state).build());

@@ -5,12 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Longs;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
-import dev.wayline.core.group.Tallies;
-import dev.wayline.core.lane.LaneCursor;
-import dev.wayline.core.lane.Lanes;
-import dev.wayline.core.lane.MessageRules;
-import dev.wayline.core.lane.PurgeCleaner;
-import dev.wayline.core.lane.SharedScan;
+import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
@@ -18,18 +13,40 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
-import dev.wayline.core.proto.NewRun;
+import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.admin.CancelCleaner;
+import dev.wayline.core.queue.admin.ListingRules;
+import dev.wayline.core.queue.admin.MessageEditor;
+import dev.wayline.core.queue.admin.PartitionListing;
+import dev.wayline.core.queue.admin.QueueReopener;
+import dev.wayline.core.queue.delivery.ConsumerQueue;
+import dev.wayline.core.queue.delivery.DeliveryScheduler;
+import dev.wayline.core.queue.delivery.DequeueResponder;
+import dev.wayline.core.queue.delivery.GroupReservations;
+import dev.wayline.core.queue.delivery.LoadReporter;
+import dev.wayline.core.queue.delivery.Settlement;
+import dev.wayline.core.queue.delivery.SpeculativeDequeues;
+import dev.wayline.core.queue.enqueue.Enqueuer;
+import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.relay.MessageMover;
+import dev.wayline.core.queue.relay.Outbox;
+import dev.wayline.core.queue.scaling.Coordinator;
+import dev.wayline.core.queue.scaling.HeldPollCounts;
+import dev.wayline.core.queue.scaling.QueueSizer;
+import dev.wayline.core.queue.storage.MessageRules;
+import dev.wayline.core.queue.storage.PurgeCleaner;
+import dev.wayline.core.queue.storage.SharedScan;
+import dev.wayline.core.queue.storage.SubqueueCursor;
+import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
-import dev.wayline.core.sizing.Coordinator;
-import dev.wayline.core.sizing.QueueSizer;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +69,7 @@ final class PartitionMachine {
   private final Partition partition;
   private final ConsumerQueue consumers;
   private final SpeculativeDequeues speculations;
-  private final Backlog backlog;
+  private final DeliveryScheduler scheduler;
   private final LoadReporter load;
   private final PurgeCleaner cleaner;
   private final MessageMover mover;
@@ -68,7 +85,7 @@ final class PartitionMachine {
       Root root,
       CommandSender sender,
       KeyClient keys,
-      Tallies tallies,
+      GroupCountsTable groupCountsTable,
       RetainedRows retained,
       Outbox outbox,
       Digest digest,
@@ -77,30 +94,31 @@ final class PartitionMachine {
     this.root = root;
     this.outbox = outbox;
     partition =
-        new Partition(root, sender, tallies, retained, digest, stored, () -> onChange.accept(this));
+        new Partition(
+            root, sender, groupCountsTable, retained, digest, stored, () -> onChange.accept(this));
     speculations = new SpeculativeDequeues(partition, keys, this::requeueDelivery);
     consumers = new ConsumerQueue(partition, keys, speculations, outbox, this::onLoadChange);
-    backlog = consumers.backlog;
-    sizer = new QueueSizer(partition, () -> backlog.countStored() > 0, this::updateQueue);
+    scheduler = consumers.scheduler;
+    sizer = new QueueSizer(partition, () -> scheduler.countStored() > 0, this::updateQueue);
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
     load = new LoadReporter(partition, consumers, sizer);
-    mover = new MessageMover(partition, backlog::getLanes, outbox);
+    mover = new MessageMover(partition, scheduler::getSubqueues, outbox);
     enqueuer = new Enqueuer(partition, keys, consumers, load, mover, this::updateQueue);
-    settlement = new Settlement(partition, keys, backlog, outbox);
+    settlement = new Settlement(partition, keys, scheduler, outbox);
     cleaner = new PurgeCleaner(partition);
-    cancelCleaner = new CancelCleaner(partition, backlog);
-    editor = new MessageEditor(partition, consumers, outbox, this::getMoveSpan);
-    reopener = new QueueReopener(partition, backlog, this::updateQueue);
+    cancelCleaner = new CancelCleaner(partition, scheduler);
+    editor = new MessageEditor(partition, consumers, outbox, this::getMoveIndexLimit);
+    reopener = new QueueReopener(partition, scheduler, this::updateQueue);
   }
 
   /** Restores a delivery, a key lock or a blocked key. The blocked keys must come last. */
   void loadRow(Entry entry) {
     if (entry.hasBlockedKey()) {
-      backlog.loadBlockedKey(entry.getBlockedKey());
+      scheduler.loadBlockedKey(entry.getBlockedKey());
     } else if (entry.hasKeyLock()) {
-      backlog.locks.loadLock(entry);
+      scheduler.locks.loadLock(entry);
     } else {
-      backlog.loadDelivery(entry);
+      scheduler.loadDelivery(entry);
     }
   }
 
@@ -109,8 +127,8 @@ final class PartitionMachine {
     // A change of layout copies the catalog's settings without applying them.
     clearDisabledOrder();
     cleaner.startIfNeeded();
-    backlog.getLanes().sequencer.requestAdvance();
-    backlog.converter.startIfNeeded();
+    scheduler.getSubqueues().sequencer.requestAdvance();
+    scheduler.converter.startIfNeeded();
     settlement.recoverTasks(_ -> true);
     sizer.announceMessages();
     if (load.isOverloaded()) {
@@ -134,8 +152,8 @@ final class PartitionMachine {
     return !isEvicted && partition.isOpen();
   }
 
-  boolean mayStore(List<NewRun> runs) {
-    return !isEvicted && partition.mayStore(runs);
+  boolean mayStore(List<NewBatch> batches) {
+    return !isEvicted && partition.mayStore(batches);
   }
 
   void applyCall(Call call) {
@@ -150,11 +168,11 @@ final class PartitionMachine {
       case ACK -> settlement.ackMessages(call);
       case NACK -> settlement.nackMessages(call);
       case EXTEND -> settlement.extendVisibility(call);
-      case HAND_OVER -> {
-        settlement.applyResult(command.getHandOver());
+      case APPLY_TASK_RESULT -> {
+        settlement.applyResult(command.getApplyTaskResult());
         // The completion's `next` may be waiting for the task's successor.
-        backlog.getLanes().sequencer.advance();
-        speculations.confirmCompletion(command.getHandOver().getRequestHash());
+        scheduler.getSubqueues().sequencer.advance();
+        speculations.confirmCompletion(command.getApplyTaskResult().getRequestHash());
         root.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
@@ -164,8 +182,8 @@ final class PartitionMachine {
       case LIST_MESSAGES -> listMessages(call);
       case REDRIVE_MESSAGES -> editor.editMessages(call, command.getRedriveMessages());
       case DELETE_MESSAGES -> editor.editMessages(call, command.getDeleteMessages());
-      case HOLD_GROUPS -> GroupHolds.holdGroups(partition, call);
-      case SET_QUOTA -> backlog.limit.applyQuota(call);
+      case RESERVE_GROUPS -> GroupReservations.reserveGroups(partition, call);
+      case SET_QUOTA -> scheduler.limit.applyQuota(call);
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
         coordinator.wakeFor(command.getWakeCoordinator());
@@ -178,7 +196,7 @@ final class PartitionMachine {
       }
       case CLOSE_PARTITION -> closeIfEmpty(call);
       case UPDATE_QUEUE -> {
-        partition.updatePendingSpan(command.getPendingSpan());
+        partition.updatePendingIndexLimit(command.getPendingIndexLimit());
         root.confirmReply(call, partition.newReply(call).build());
       }
       default ->
@@ -188,53 +206,54 @@ final class PartitionMachine {
 
   void onOwnersChanged(Predicate<RootId> hasMoved) {
     settlement.recoverTasks(hasMoved);
-    if (getQueue().getSpan() > 1 && hasMoved.test(partition.getRoutes().getRoot(0))) {
+    if (getQueue().getPartitionIndexLimit() > 1
+        && hasMoved.test(partition.getRoutes().getRoot(0))) {
       load.restartCoordination();
     }
   }
 
   // A waiting consumer's claim shares the commit that adds the message.
   void prepareCommit() {
-    enqueuer.appender.closeRun();
-    backlog.getLanes().sequencer.advance();
+    enqueuer.appender.closeBatch();
+    scheduler.getSubqueues().sequencer.advance();
     consumers.prepareCommit();
   }
 
   /** Stores the changed blocked keys, and returns the partition's own entry. */
   Entry saveState() {
-    backlog.blocked.saveChanges();
-    backlog.getLanes().saveState();
+    scheduler.blocked.saveChanges();
+    scheduler.getSubqueues().saveState();
     checkState(
         partition.getInFlightCount() >= 0
             && partition.getDeliveryCount() >= partition.getInFlightCount()
-            && backlog.blocked.getMessageCount() >= 0,
+            && scheduler.blocked.getMessageCount() >= 0,
         "the partition counts %s deliveries, %s of them in flight, and %s blocked tasks",
         partition.getDeliveryCount(),
         partition.getInFlightCount(),
-        backlog.blocked.getMessageCount());
+        scheduler.blocked.getMessageCount());
     return Entry.newBuilder().setPartition(partition.state).build();
   }
 
   /** Frees buffers and advances the counts. */
   void runMaintenance() {
     if (consumers.getWaiterCount() == 0) {
-      backlog.getLanes().listCursors().forEach(LaneCursor::releaseData);
-      backlog.blocked.releaseData();
+      scheduler.getSubqueues().listCursors().forEach(SubqueueCursor::releaseData);
+      scheduler.blocked.releaseData();
       consumers.freeUnclaimedDeliveries();
     }
     listingCalls.removeIf(call -> !call.isLive());
-    backlog.listScans(false).forEach(SharedScan::start);
+    scheduler.listScans(false).forEach(SharedScan::start);
     mover.startIfNeeded();
-    backlog.converter.startIfNeeded();
+    scheduler.converter.startIfNeeded();
     reopener.startIfNeeded();
   }
 
   boolean hasBackgroundWork() {
     return cleaner.isRunning()
         || cancelCleaner.isRunning()
-        || backlog.getLanes().sequencer.hasWork()
-        || backlog.converter.isRunning()
-        || backlog.limit.isRunning()
+        || scheduler.getSubqueues().sequencer.hasWork()
+        || scheduler.converter.isRunning()
+        || scheduler.limit.isRunning()
         || coordinator.isRunning()
         || reopener.isRunning()
         || mover.isSpreading();
@@ -244,10 +263,10 @@ final class PartitionMachine {
   boolean isEvictable() {
     return !hasBackgroundWork()
         // An eviction discards the state of a partition that has no catalog entry.
-        && (getQueue().getVersion() > 0 || !partition.state.hasPendingSpan())
+        && (getQueue().getVersion() > 0 || !partition.state.hasPendingIndexLimit())
         && partition.getDeliveryCount()
-                + backlog.locks.getLockCount()
-                + backlog.blocked.getMessageCount()
+                + scheduler.locks.getLockCount()
+                + scheduler.blocked.getMessageCount()
                 + consumers.getWaiterCount()
             == 0
         && consumers.isIdle()
@@ -255,18 +274,18 @@ final class PartitionMachine {
         && editor.isIdle()
         && listingCalls.stream().noneMatch(Call::isLive)
         && load.isIdle()
-        && backlog.listScans(true).stream().noneMatch(SharedScan::isRunning);
+        && scheduler.listScans(true).stream().noneMatch(SharedScan::isRunning);
   }
 
   void evict() {
     isEvicted = true;
-    backlog.getLanes().close();
+    scheduler.getSubqueues().close();
   }
 
   boolean isEmpty() {
-    enqueuer.appender.closeRun();
+    enqueuer.appender.closeBatch();
     return partition.getDeliveryCount()
-            + backlog.countStored()
+            + scheduler.countStored()
             + outbox.countMoving(getDigest().high())
             + outbox.countOutgoing(getDigest().high())
         == 0;
@@ -275,7 +294,7 @@ final class PartitionMachine {
   /** Counts a moving message as ready here, until its new partition has confirmed it. */
   GetQueueResponse countForStatus() {
     // For the next call, since this one cannot wait for reads.
-    backlog.listScans(true).forEach(SharedScan::start);
+    scheduler.listScans(true).forEach(SharedScan::start);
     GetQueueResponse counts = countMessages();
     return counts.toBuilder()
         .setReadyCount(counts.getReadyCount() + outbox.countMoving(getDigest().high()))
@@ -283,32 +302,32 @@ final class PartitionMachine {
   }
 
   private GetQueueResponse countMessages() {
-    enqueuer.appender.closeRun();
-    backlog.getLanes().sequencer.advance();
-    Lanes lanes = backlog.getLanes();
+    enqueuer.appender.closeBatch();
+    scheduler.getSubqueues().sequencer.advance();
+    Subqueues subqueues = scheduler.getSubqueues();
     long readyWallMillis =
         Longs.min(
-            lanes.getFirstReadyWallMillis(),
-            backlog.blocked.getFirstReadyWallMillis(),
+            subqueues.getFirstReadyWallMillis(),
+            scheduler.blocked.getFirstReadyWallMillis(),
             partition.getFirstReadyWallMillis());
-    long delayedArrivalCount = lanes.sequencer.getDelayedArrivalCount();
+    long delayedArrivalCount = subqueues.sequencer.getDelayedArrivalCount();
     return GetQueueResponse.newBuilder()
         .setQueue(getQueue().getName())
         .setSettings(getQueue().getSettings())
         .setPartitionCount(getQueue().getPartitionCount())
         .setReadyCount(
-            lanes.countReady()
-                + backlog.countWaitingForKeys()
+            subqueues.countReady()
+                + scheduler.countWaitingForKeys()
                 + partition.getDeliveryCount()
                 - partition.getInFlightCount()
                 - delayedArrivalCount)
-        .setBlockedCount(backlog.countBlocked())
+        .setBlockedCount(scheduler.countBlocked())
         .setInFlightCount(partition.getInFlightCount())
-        .setDelayedCount(lanes.countDelayed() + delayedArrivalCount)
-        .setDeadCount(lanes.countDead())
+        .setDelayedCount(subqueues.countDelayed() + delayedArrivalCount)
+        .setDeadCount(subqueues.countDead())
         .setOutgoingCount(outbox.countOutgoing(getDigest().high()))
         .setConsumerCount(consumers.getWaiterCount() + heldPolls.countPolls(root.getClockMillis()))
-        .setOldestAgeMs(Math.max(0, partition.getWallMillis() - readyWallMillis))
+        .setOldestAgeMs(Math.max(0, partition.getClusterTimeMillis() - readyWallMillis))
         .build();
   }
 
@@ -322,19 +341,19 @@ final class PartitionMachine {
 
   private void clearDisabledOrder() {
     if (!partition.isOrdered()) {
-      backlog.locks.releaseAllLocks();
-      partition.state.clearUsesSequencer().clearConvertsFreshLane();
+      scheduler.locks.releaseAllLocks();
+      partition.state.clearUsesSequencer().clearConvertsFreshSubqueue();
     }
   }
 
   private void updateQueue(QueueEntry queue) {
     if (!isEvicted && partition.updateQueue(queue)) {
       clearDisabledOrder();
-      backlog.getLanes().sequencer.requestAdvance();
+      scheduler.getSubqueues().sequencer.requestAdvance();
       notifyCoordinator();
-      enqueuer.appender.closeRun();
+      enqueuer.appender.closeBatch();
       mover.startIfNeeded();
-      backlog.converter.startIfNeeded();
+      scheduler.converter.startIfNeeded();
       consumers.onMessagesReady();
     }
   }
@@ -342,22 +361,23 @@ final class PartitionMachine {
   private void notifyCoordinator() {
     if (partition.getIndex() == 0) {
       coordinator.onQueueChanged();
-      backlog.limit.startIfNeeded();
+      scheduler.limit.startIfNeeded();
     }
   }
 
   private void sendCounts(Call call) {
     if (call.getCommand().getGetCounts().getIsEstimate()) {
       SharedScan.runAll(
-          backlog.listScans(/* includesAge= */ false), () -> consumers.reportAvailableCount(call));
+          scheduler.listScans(/* includesAge= */ false),
+          () -> consumers.reportAvailableCount(call));
     } else {
-      enqueuer.appender.closeRun();
-      backlog.awaitChecks(
+      enqueuer.appender.closeBatch();
+      scheduler.awaitChecks(
           () -> {
             // The scans must count a newly sequenced task whose delay has ended already.
-            backlog.getLanes().sequencer.advance();
+            scheduler.getSubqueues().sequencer.advance();
             SharedScan.runAll(
-                backlog.listScans(/* includesAge= */ true), () -> confirmCounts(call));
+                scheduler.listScans(/* includesAge= */ true), () -> confirmCounts(call));
           });
     }
   }
@@ -372,22 +392,24 @@ final class PartitionMachine {
             .setDelayedMoves(partition.state.getDelayedMoves())
             .setOutcome(
                 Outcome.newBuilder()
-                    .setSpan(
-                        Math.max(getQueue().getSpan(), isMovingMessages() ? getMoveSpan() : 0)))
+                    .setPartitionIndexLimit(
+                        Math.max(
+                            getQueue().getPartitionIndexLimit(),
+                            isMovingMessages() ? getMoveIndexLimit() : 0)))
             .build());
   }
 
   private void listMessages(Call call) {
-    enqueuer.appender.closeRun();
+    enqueuer.appender.closeBatch();
     listingCalls.add(call);
-    BooleanSupplier isSequenced = backlog.getLanes().sequencer.createBarrier();
+    BooleanSupplier isSequenced = scheduler.getSubqueues().sequencer.createBarrier();
     MessageFilter.State state = call.getCommand().getListMessages().getFilter().getState();
-    backlog.awaitChecks(
+    scheduler.awaitChecks(
         () -> {
           if (isSequenced.getAsBoolean()
               || state == MessageFilter.State.IN_FLIGHT
               || state == MessageFilter.State.DEAD) {
-            new PartitionListing(partition, backlog, call, page -> sendPage(call, page)).start();
+            new PartitionListing(partition, scheduler, call, page -> sendPage(call, page)).start();
           } else {
             // The sequencer would move tasks to rows that the scan has passed.
             call.sendFailure(
@@ -401,7 +423,7 @@ final class PartitionMachine {
     Command.ListMessages request = call.getCommand().getListMessages();
     boolean needsArrivals =
         isMovingMessages() && ListingRules.mayMove(request.getFilter().getState());
-    page.setHasMoves(getMoveSpan() > 0)
+    page.setHasMoves(getMoveIndexLimit() > 0)
         .setEstimatedCount(Math.max(page.getEstimatedCount(), needsArrivals ? 1 : 0));
     Runnable send = () -> root.confirmReply(call, Reply.newBuilder().setMessagePage(page).build());
     if (needsArrivals && request.getMaxCount() > 0 && !page.hasNext()) {
@@ -414,7 +436,7 @@ final class PartitionMachine {
   private void closeIfEmpty(Call call) {
     if (!isEmpty()
         || cleaner.isRunning()
-        || backlog.getLanes().sequencer.hasWork()
+        || scheduler.getSubqueues().sequencer.hasWork()
         || !partition.groups.isReported()) {
       call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
       return;
@@ -431,7 +453,7 @@ final class PartitionMachine {
   }
 
   /** Returns a number above the index of every partition to which messages have moved from here. */
-  private int getMoveSpan() {
+  private int getMoveIndexLimit() {
     return Math.max(
         partition.state.getReadyMoves().getSentCount(),
         partition.state.getDelayedMoves().getSentCount());
@@ -439,10 +461,11 @@ final class PartitionMachine {
 
   /**
    * Messages that have left for another partition escape this purge. So it answers only when they
-   * have arrived, and its {@code span} makes the caller purge their partitions once more.
+   * have arrived, and its {@code partition_index_limit} makes the caller purge their partitions
+   * once more.
    */
   private void applyPurge(Call call) {
-    enqueuer.appender.closeRun();
+    enqueuer.appender.closeBatch();
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(
@@ -450,7 +473,7 @@ final class PartitionMachine {
                 () ->
                     Outcome.newBuilder()
                         .setMessageCount(purgeMessages())
-                        .setSpan(getMoveSpan())
+                        .setPartitionIndexLimit(getMoveIndexLimit())
                         .build());
     if (outcome != null) {
       root.requestCommit();
@@ -462,7 +485,7 @@ final class PartitionMachine {
   }
 
   private void applyCounted(Call call, LongSupplier rule) {
-    enqueuer.appender.closeRun();
+    enqueuer.appender.closeBatch();
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(call, () -> Outcome.newBuilder().setMessageCount(rule.getAsLong()).build());
@@ -473,18 +496,18 @@ final class PartitionMachine {
 
   private long redriveDeadLetters() {
     partition.groups.clearDeadCounts();
-    return backlog.getLanes().redriveDeadLetters();
+    return scheduler.getSubqueues().redriveDeadLetters();
   }
 
   private long purgeMessages() {
     consumers.claimer.releaseRetainedLeases();
-    long count = backlog.clearLanes();
+    long count = scheduler.clearSubqueues();
     for (Entry message : partition.listDeliveries()) {
-      if (backlog.tryRemoveDelivery(message)) {
+      if (scheduler.tryRemoveDelivery(message)) {
         count += MessageRules.countMessages(message);
       }
     }
-    backlog.locks.releaseAllLocks();
+    scheduler.locks.releaseAllLocks();
     partition.groups.countPurge(partition.listDeliveries());
     cleaner.startIfNeeded();
     return count;

@@ -8,18 +8,19 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.group.GroupIds;
-import dev.wayline.core.group.Tallies;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.NewRun;
-import dev.wayline.core.proto.NewRuns;
+import dev.wayline.core.proto.NewBatch;
+import dev.wayline.core.proto.NewBatches;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.TaskId;
-import dev.wayline.core.queue.RunAppender.LocatedRun;
+import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
+import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
@@ -49,7 +50,7 @@ public final class Partitions implements StateMachine {
   private final CommandSender sender;
   private final QueueDirectory directory;
   private final KeyClient keys;
-  private final Tallies tallies;
+  private final GroupCountsTable groupCountsTable;
   private final RetainedRows retained;
   private final Outbox outbox;
   private final Inbox inbox;
@@ -62,13 +63,13 @@ public final class Partitions implements StateMachine {
       CommandSender sender,
       QueueDirectory directory,
       KeyClient keys,
-      Tallies tallies,
+      GroupCountsTable groupCountsTable,
       RetainedRows retained) {
     this.root = root;
     this.sender = sender;
     this.directory = directory;
     this.keys = keys;
-    this.tallies = tallies;
+    this.groupCountsTable = groupCountsTable;
     this.retained = retained;
     outbox = new Outbox(root, sender, directory, this::tryAppend);
     inbox =
@@ -87,7 +88,7 @@ public final class Partitions implements StateMachine {
     }
     machines.values().forEach(PartitionMachine::start);
     outbox.resendAll();
-    tallies.setCleanupListener(
+    groupCountsTable.setCleanupListener(
         member ->
             loadMachine(
                 GroupIds.getDigest(member), machine -> machine.cancelCleaner.startScan(), _ -> {}));
@@ -102,7 +103,7 @@ public final class Partitions implements StateMachine {
     }
     Digest digest =
         switch (command.getOperationCase()) {
-          case HAND_OVER -> getDigest(command.getHandOver().getResult().getTask());
+          case APPLY_TASK_RESULT -> getDigest(command.getApplyTaskResult().getResult().getTask());
           case VERIFY_CLAIM -> getDigest(command.getVerifyClaim().getHolder().getTask());
           default -> directory.updateQueue(command.getQueue()).digest();
         };
@@ -127,11 +128,11 @@ public final class Partitions implements StateMachine {
   }
 
   /** Applies the result of a task whose key is in this root. */
-  public void applyResult(Command.HandOver handOver) {
-    PartitionMachine machine = machines.get(getDigest(handOver.getResult().getTask()));
+  public void applyResult(Command.ApplyTaskResult taskResult) {
+    PartitionMachine machine = machines.get(getDigest(taskResult.getResult().getTask()));
     // A partition with a delivery is never evicted.
     if (machine != null) {
-      machine.settlement.applyResult(handOver);
+      machine.settlement.applyResult(taskResult);
     }
   }
 
@@ -182,18 +183,19 @@ public final class Partitions implements StateMachine {
     return RowKind.PARTITION.toKey().withDigest(queue);
   }
 
-  private boolean tryAppend(QueueRoutes routes, ByteString runs) {
+  private boolean tryAppend(QueueRoutes routes, ByteString batches) {
     PartitionMachine machine = machines.get(routes.digest());
     if (machine == null || !machine.isOpen() || !routes.isPacked()) {
       return false;
     }
-    List<NewRun> parsed = Envelope.parseVerified(runs, NewRuns.parser()).getRunsList();
-    // In an ordered queue, these runs must not overtake earlier ones that are still in the outbox.
+    List<NewBatch> parsed = Envelope.parseVerified(batches, NewBatches.parser()).getBatchesList();
+    // In an ordered queue, these batches must not overtake earlier ones that are still in the
+    // outbox.
     if (machine.getQueue().getSettings().getOrderedByKey()
         || !machine.enqueuer.hasJoinedGroups(parsed)) {
       return false;
     }
-    machine.enqueuer.appendRuns(LocatedRun.listInline(parsed));
+    machine.enqueuer.appendBatches(LocatedBatch.listInline(parsed));
     return true;
   }
 
@@ -227,7 +229,7 @@ public final class Partitions implements StateMachine {
             root,
             sender,
             keys,
-            tallies,
+            groupCountsTable,
             retained,
             outbox,
             digest,

@@ -1,13 +1,15 @@
 /**
- * Queue partitions. {@code PartitionMachine} connects the parts of one.
+ * Queue partitions. {@code PartitionMachine} connects the parts of one, which are in the
+ * subpackages. Each of these may import only those before it, as {@code ArchitectureTest} checks:
  *
- * <ul>
- *   <li>Arrival: {@code Enqueuer}; between roots, {@code Outbox} and {@code Inbox}.
- *   <li>Delivery: {@code ConsumerQueue} matches dequeues to the {@code Backlog}, {@code Claimer}
- *       acquires their keys, and {@code Settlement} ends their deliveries.
- *   <li>Load: {@code LoadReporter} answers the coordinator in {@code sizing}, and {@code
- *       MessageMover} spreads messages.
- * </ul>
+ * <ol>
+ *   <li>{@code storage}: the rows in which messages wait
+ *   <li>{@code scaling}: the queue's partition count, and the matching of consumers to partitions
+ *   <li>{@code partition}: the state that the parts of one partition share
+ *   <li>{@code relay}: follow-ups and messages on their way to another partition
+ *   <li>{@code delivery}: dequeues, and the end of each delivery
+ *   <li>{@code enqueue} and {@code admin}: new messages; listings and edits
+ * </ol>
  *
  * <p>The classes named {@code *Rules} are pure; the others perform their decisions.
  */

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
  * Numbers one endpoint's checks, so that a request can wait for one that started after it. A store
  * can go back without an interruption, so an earlier check proves nothing about that request.
  *
- * <p>A read of the newest {@link Witness} version passes. Any other result may be stale, so a write
- * check decides. Every loop may request a check; the rest belongs to {@code mainLoop}.
+ * <p>A read of the newest {@link RollbackMarker} version passes. Any other result may be stale, so
+ * a write check decides. Every loop may request a check; the rest belongs to {@code mainLoop}.
  */
 final class CheckSequence {
   /** The requests of this time share a read, unless no read is in flight. */
@@ -24,7 +24,7 @@ final class CheckSequence {
   private static final int MAX_READ_COUNT = 16;
 
   private final Loop mainLoop;
-  private final Consumer<Consumer<Witness.Verdict>> readChecker;
+  private final Consumer<Consumer<RollbackMarker.Verdict>> readChecker;
   private final Runnable startWriteCheck;
   private final AtomicLong requestedNumber = new AtomicLong();
   private volatile long startedNumber;
@@ -42,7 +42,9 @@ final class CheckSequence {
 
   /** {@code startWriteCheck} does nothing while such a check runs. */
   CheckSequence(
-      Loop mainLoop, Consumer<Consumer<Witness.Verdict>> readChecker, Runnable startWriteCheck) {
+      Loop mainLoop,
+      Consumer<Consumer<RollbackMarker.Verdict>> readChecker,
+      Runnable startWriteCheck) {
     this.mainLoop = mainLoop;
     this.readChecker = readChecker;
     this.startWriteCheck = startWriteCheck;
@@ -82,7 +84,7 @@ final class CheckSequence {
   }
 
   /** Starts a read that no request waits for, unless one is in flight. */
-  void pollWitness() {
+  void pollRollbackMarker() {
     if (readCount == 0) {
       startRead();
     }
@@ -126,12 +128,12 @@ final class CheckSequence {
         verdict -> {
           slowTimer.cancel();
           readCount--;
-          if (verdict == Witness.Verdict.INTACT) {
+          if (verdict == RollbackMarker.Verdict.INTACT) {
             passedReadNumber = Math.max(passedReadNumber, checkNumber);
             recordPass(checkNumber);
             return;
           }
-          if (verdict != Witness.Verdict.INCONCLUSIVE && !hasPassed(checkNumber)) {
+          if (verdict != RollbackMarker.Verdict.INCONCLUSIVE && !hasPassed(checkNumber)) {
             startWriteCheck.run();
           }
           recordFailedRead(checkNumber);

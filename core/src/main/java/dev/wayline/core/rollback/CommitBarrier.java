@@ -14,10 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Holds back one endpoint's commits from an interruption until the next {@link Witness} check. An
- * idle server cannot see an outage, so any time without an answer counts as an interruption. That
- * check writes, because a restarted store may still serve the lost versions to reads. Without an
- * interruption, any check of the {@link CheckSequence} suffices.
+ * Holds back one endpoint's commits from an interruption until the next {@link RollbackMarker}
+ * check. An idle server cannot see an outage, so any time without an answer counts as an
+ * interruption. That check writes, because a restarted store may still serve the lost versions to
+ * reads. Without an interruption, any check of the {@link CheckSequence} suffices.
  *
  * <p>Every loop may call it. The checks and the waiters belong to {@code mainLoop}.
  */
@@ -36,7 +36,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
 
   private final Loop mainLoop;
   private final long maxSilenceMillis;
-  private final Consumer<Consumer<Witness.Verdict>> checker;
+  private final Consumer<Consumer<RollbackMarker.Verdict>> checker;
   private final LongConsumer pinger;
   private final BooleanSupplier createsOnIfMatch;
   private final CheckSequence checks;
@@ -61,8 +61,8 @@ final class CommitBarrier implements StoreGuard.Barrier {
   CommitBarrier(
       Loop mainLoop,
       long maxSilenceMillis,
-      Consumer<Consumer<Witness.Verdict>> checker,
-      Consumer<Consumer<Witness.Verdict>> readChecker,
+      Consumer<Consumer<RollbackMarker.Verdict>> checker,
+      Consumer<Consumer<RollbackMarker.Verdict>> readChecker,
       LongConsumer pinger,
       BooleanSupplier createsOnIfMatch) {
     this.checks = new CheckSequence(mainLoop, readChecker, this::startCheck);
@@ -79,7 +79,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
     return checkedInterruptionCount == interruptionCount.get();
   }
 
-  /** The witness's newest version can be as old, so a read of it would prove no more. */
+  /** The rollback marker's newest version can be as old, so a read of it would prove no more. */
   @Override
   public boolean isCheckedByCas(long baseAgeMillis) {
     return baseAgeMillis <= CHECK_DELAY_MILLIS && !createsOnIfMatch.getAsBoolean();
@@ -115,8 +115,8 @@ final class CommitBarrier implements StoreGuard.Barrier {
   }
 
   /** Only {@code mainLoop} may call it. */
-  void pollWitness() {
-    checks.pollWitness();
+  void pollRollbackMarker() {
+    checks.pollRollbackMarker();
   }
 
   @Override
@@ -245,11 +245,14 @@ final class CommitBarrier implements StoreGuard.Barrier {
     checker.accept(
         verdict -> {
           recordCheckDuration(
-              verdict == Witness.Verdict.INTACT ? mainLoop.getMonotonicMillis() - startMillis : 0);
-          if (verdict == Witness.Verdict.CONFLICT) {
+              verdict == RollbackMarker.Verdict.INTACT
+                  ? mainLoop.getMonotonicMillis() - startMillis
+                  : 0);
+          if (verdict == RollbackMarker.Verdict.CONFLICT) {
             recordInterruption();
           }
-          if (verdict == Witness.Verdict.CONFLICT || verdict == Witness.Verdict.INCONCLUSIVE) {
+          if (verdict == RollbackMarker.Verdict.CONFLICT
+              || verdict == RollbackMarker.Verdict.INCONCLUSIVE) {
             Backoff.scheduleRetry(
                 mainLoop,
                 Math.min(attemptCount, MAX_BACKOFF_COUNT),

@@ -10,8 +10,8 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.LocalState;
 import dev.wayline.core.proto.Format;
-import dev.wayline.core.proto.WitnessRecord;
-import dev.wayline.core.rollback.Witness.Verdict;
+import dev.wayline.core.proto.RollbackMarkerRecord;
+import dev.wayline.core.rollback.RollbackMarker.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the versions of this process's witnesses in {@link LocalState}, and tests those of the
- * machine's earlier processes. That detects a rollback while no server ran. A record stays true for
- * ever, so its age and origin do not matter. See journal/decisions/local-rollback-evidence.md.
+ * Keeps the versions of this process's rollback markers in {@link LocalState}, and tests those of
+ * the machine's earlier processes. That detects a rollback while no server ran. A record stays true
+ * for ever, so its age and origin do not matter. See journal/decisions/local-rollback-evidence.md.
  */
 public final class LocalEvidence {
   private static final Logger logger = LoggerFactory.getLogger(LocalEvidence.class);
@@ -39,7 +39,7 @@ public final class LocalEvidence {
   private final Storage storage;
   private final LocalState state;
   private final int endpointCount;
-  private final Map<String, WitnessRecord> recordsByName = new TreeMap<>();
+  private final Map<String, RollbackMarkerRecord> recordsByName = new TreeMap<>();
   private final List<String> provenNames = new ArrayList<>();
 
   public LocalEvidence(Storage storage, LocalState state, int endpointCount) {
@@ -52,7 +52,9 @@ public final class LocalEvidence {
   private void addRecord(String name, ByteString body) {
     try {
       recordsByName.put(
-          name, Envelope.decodeObject(body, Envelope.Kind.WITNESS_RECORD, WitnessRecord.parser()));
+          name,
+          Envelope.decodeObject(
+              body, Envelope.Kind.ROLLBACK_MARKER_RECORD, RollbackMarkerRecord.parser()));
     } catch (CorruptObjectException e) {
       logger.warn("Ignoring the damaged file {} in --state-directory: {}", name, e.getMessage());
       provenNames.add(name);
@@ -61,7 +63,10 @@ public final class LocalEvidence {
 
   /** Returns the highest generation that this machine has served, with any bucket ID. */
   public int getMaxGeneration() {
-    return recordsByName.values().stream().mapToInt(WitnessRecord::getGeneration).max().orElse(0);
+    return recordsByName.values().stream()
+        .mapToInt(RollbackMarkerRecord::getGeneration)
+        .max()
+        .orElse(0);
   }
 
   /**
@@ -74,7 +79,7 @@ public final class LocalEvidence {
         .anyMatch(record -> record.getEarlierBucketIdsList().contains(format.getBucketId()))) {
       onRolledBack.run();
     }
-    Map<String, WitnessRecord> records =
+    Map<String, RollbackMarkerRecord> records =
         Maps.filterValues(
             recordsByName,
             record ->
@@ -90,27 +95,28 @@ public final class LocalEvidence {
 
   /** This record replaces the proven ones, because their versions are older than its own. */
   public void saveRecord(Format format, List<Long> sequences) {
-    WitnessRecord record =
-        WitnessRecord.newBuilder()
+    RollbackMarkerRecord record =
+        RollbackMarkerRecord.newBuilder()
             .setBucketId(format.getBucketId())
             .setGeneration(format.getGeneration())
             .setProcessId(storage.processClocks().getLocalProcessId())
             .addAllSequences(sequences)
             .addAllEarlierBucketIds(format.getEarlierBucketIdsList())
             .build();
-    state.saveRecord(Envelope.encodeObject(Envelope.Kind.WITNESS_RECORD, record));
+    state.saveRecord(Envelope.encodeObject(Envelope.Kind.ROLLBACK_MARKER_RECORD, record));
     provenNames.forEach(state::deleteRecord);
     provenNames.clear();
   }
 
   private final class Verification {
     private final String name;
-    private final List<WitnessProof> proofs;
+    private final List<RollbackMarkerProof> proofs;
     private final Runnable onRolledBack;
     private final Runnable onUnblocked;
     private int attemptCount;
 
-    Verification(String name, WitnessRecord record, Runnable onRolledBack, Runnable onUnblocked) {
+    Verification(
+        String name, RollbackMarkerRecord record, Runnable onRolledBack, Runnable onUnblocked) {
       this.name = name;
       this.onRolledBack = onRolledBack;
       this.onUnblocked = onUnblocked;
@@ -118,15 +124,15 @@ public final class LocalEvidence {
           IntStream.range(0, endpointCount)
               .mapToObj(
                   index ->
-                      new WitnessProof(
+                      new RollbackMarkerProof(
                           storage.store(),
-                          ObjectNames.getWitnessName(index, record.getProcessId()),
+                          ObjectNames.getRollbackMarkerName(index, record.getProcessId()),
                           record.getSequences(index)))
               .toList();
     }
 
     void runAttempt() {
-      Join.<WitnessProof, Verdict>runAll(
+      Join.<RollbackMarkerProof, Verdict>runAll(
           proofs,
           (proof, onVerdict, _) -> proof.runAttempt(onVerdict),
           verdicts -> handleVerdict(Collections.max(verdicts)),

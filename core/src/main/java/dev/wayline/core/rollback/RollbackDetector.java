@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stops a server's commits and deletions for good once its store has gone back to an earlier state,
  * or another process has stored an alarm. All loops share one instance. See
- * journal/rollback-detection.md.
+ * journal/decisions/rollback-detection.md.
  */
 public final class RollbackDetector implements StoreGuard {
   public static final String ALARM_MESSAGE =
@@ -44,7 +44,7 @@ public final class RollbackDetector implements StoreGuard {
 
   private volatile List<CommitBarrier> barriers = List.of();
   private volatile boolean isAlarmed;
-  private final List<Witness> witnesses = new ArrayList<>();
+  private final List<RollbackMarker> rollbackMarkers = new ArrayList<>();
   private Consumer<List<Long>> sequenceListener = _ -> {};
   private volatile Runnable raiseAlarm = () -> {};
 
@@ -62,20 +62,22 @@ public final class RollbackDetector implements StoreGuard {
     List<CommitBarrier> created = new ArrayList<>();
     for (int index = 0; index < store.getEndpointCount(); index++) {
       long processId = storage.processClocks().getLocalProcessId();
-      String name = ObjectNames.getWitnessName(index, processId);
-      Witness witness = new Witness(storage.store(), name, storage.config().hasMd5Tags());
-      witnesses.add(witness);
-      Sentinel sentinel =
-          new Sentinel(storage.store(), ObjectNames.getSentinelName(index, processId));
-      Checker checker = new Checker(storage, witness, sentinel, onAlarm);
+      String name = ObjectNames.getRollbackMarkerName(index, processId);
+      RollbackMarker rollbackMarker =
+          new RollbackMarker(storage.store(), name, storage.config().hasMd5Tags());
+      rollbackMarkers.add(rollbackMarker);
+      ExistenceMarker existenceMarker =
+          new ExistenceMarker(
+              storage.store(), ObjectNames.getExistenceMarkerName(index, processId));
+      Checker checker = new Checker(storage, rollbackMarker, existenceMarker, onAlarm);
       created.add(
           new CommitBarrier(
               storage.loop(),
               store.getMinRestartMillis(),
               checker::runCheck,
               checker::runReadCheck,
-              witness::pingEndpoint,
-              witness::createsOnIfMatch));
+              rollbackMarker::pingEndpoint,
+              rollbackMarker::createsOnIfMatch));
     }
     raiseAlarm = () -> storage.loop().execute(() -> stopCluster(storage, onAlarm));
     barriers = List.copyOf(created);
@@ -89,15 +91,15 @@ public final class RollbackDetector implements StoreGuard {
         POLL_MILLIS,
         () -> {
           if (!isAlarmed) {
-            barriers.forEach(CommitBarrier::pollWitness);
+            barriers.forEach(CommitBarrier::pollRollbackMarker);
             startPolling(loop);
           }
         });
   }
 
   /**
-   * Reports each witness's confirmed sequence, now and after each write check. Call it on the loop
-   * of the start.
+   * Reports each rollback marker's confirmed sequence, now and after each write check. Call it on
+   * the loop of the start.
    */
   public void watchSequences(Consumer<List<Long>> listener) {
     sequenceListener = listener;
@@ -105,10 +107,14 @@ public final class RollbackDetector implements StoreGuard {
   }
 
   private void reportSequences() {
-    sequenceListener.accept(witnesses.stream().map(Witness::getConfirmedSequence).toList());
+    sequenceListener.accept(
+        rollbackMarkers.stream().map(RollbackMarker::getConfirmedSequence).toList());
   }
 
-  /** Extends the witnesses at once, so that they follow every commit. Call it on the same loop. */
+  /**
+   * Extends the rollback markers at once, so that they follow every commit. Call it on the same
+   * loop.
+   */
   public void startChecks() {
     barriers.forEach(CommitBarrier::startCheck);
   }
@@ -119,9 +125,10 @@ public final class RollbackDetector implements StoreGuard {
   }
 
   /**
-   * Creates or checks the witness on each endpoint. {@code onIntact} runs unless there is an alarm.
+   * Creates or checks the rollback marker on each endpoint. {@code onIntact} runs unless there is
+   * an alarm.
    */
-  public void checkWitnesses(Loop loop, Runnable onIntact) {
+  public void checkRollbackMarkers(Loop loop, Runnable onIntact) {
     barriers.forEach(CommitBarrier::recordInterruption);
     awaitAllEndpoints(
         loop,
@@ -200,7 +207,7 @@ public final class RollbackDetector implements StoreGuard {
     }
   }
 
-  /** Also stops the writes of the witnesses, for which a peer's fence may be waiting. */
+  /** Also stops the writes of the rollback markers, for which a peer's fence may be waiting. */
   private boolean tryStopCommits(Storage storage) {
     if (isAlarmed) {
       return false;
@@ -213,92 +220,99 @@ public final class RollbackDetector implements StoreGuard {
   private final class Checker {
     private final Storage storage;
     private final StoredAlarm alarm;
-    private final Witness witness;
-    private final Sentinel sentinel;
+    private final RollbackMarker rollbackMarker;
+    private final ExistenceMarker existenceMarker;
     private final Runnable onAlarm;
     private long verifiedSequence;
 
-    Checker(Storage storage, Witness witness, Sentinel sentinel, Runnable onAlarm) {
-      this.sentinel = sentinel;
+    Checker(
+        Storage storage,
+        RollbackMarker rollbackMarker,
+        ExistenceMarker existenceMarker,
+        Runnable onAlarm) {
+      this.existenceMarker = existenceMarker;
       this.storage = storage;
       this.alarm = new StoredAlarm(storage.store());
-      this.witness = witness;
+      this.rollbackMarker = rollbackMarker;
       this.onAlarm = onAlarm;
     }
 
-    void runCheck(Consumer<Witness.Verdict> onVerdict) {
+    void runCheck(Consumer<RollbackMarker.Verdict> onVerdict) {
       if (isAlarmed) {
-        // The witness must stop changing, so that the CAS of a fence can succeed.
-        storage.loop().execute(() -> onVerdict.accept(Witness.Verdict.ROLLED_BACK));
+        // The rollback marker must stop changing, so that the CAS of a fence can succeed.
+        storage.loop().execute(() -> onVerdict.accept(RollbackMarker.Verdict.ROLLED_BACK));
         return;
       }
-      Runnable onStep = Join.afterTwoCalls(() -> onVerdict.accept(Witness.Verdict.INTACT));
+      Runnable onStep = Join.afterTwoCalls(() -> onVerdict.accept(RollbackMarker.Verdict.INTACT));
       StoreRequest<?> read = readAlarm(onStep);
       read.setTimeout(ALARM_READ_TIMEOUT_MILLIS, onStep);
       checkObjects(
           verdict -> {
-            if (verdict == Witness.Verdict.INTACT) {
+            if (verdict == RollbackMarker.Verdict.INTACT) {
               reportSequences();
-              // Spares the later read checks their read of the sentinel.
-              verifyVersion(witness.getConfirmedSequence(), _ -> {});
+              // Spares the later read checks their read of the existence marker.
+              verifyVersion(rollbackMarker.getConfirmedSequence(), _ -> {});
               onStep.run();
               return;
             }
             read.cancel();
-            if (verdict == Witness.Verdict.ROLLED_BACK) {
+            if (verdict == RollbackMarker.Verdict.ROLLED_BACK) {
               stopServing(storage, onAlarm);
             }
             onVerdict.accept(verdict);
           });
     }
 
-    void runReadCheck(Consumer<Witness.Verdict> onVerdict) {
-      if (!sentinel.isCreated()) {
-        storage.loop().execute(() -> onVerdict.accept(Witness.Verdict.INCONCLUSIVE));
-      } else if (witness.getMaxSentSequence() <= verifiedSequence) {
-        witness.runReadCheck(sequence -> verifyVersion(sequence, onVerdict), onVerdict);
+    void runReadCheck(Consumer<RollbackMarker.Verdict> onVerdict) {
+      if (!existenceMarker.isCreated()) {
+        storage.loop().execute(() -> onVerdict.accept(RollbackMarker.Verdict.INCONCLUSIVE));
+      } else if (rollbackMarker.getMaxSentSequence() <= verifiedSequence) {
+        rollbackMarker.runReadCheck(sequence -> verifyVersion(sequence, onVerdict), onVerdict);
       } else {
-        Consumer<Witness.Verdict> addVerdict = joinTwoVerdicts(onVerdict);
-        witness.runReadCheck(_ -> addVerdict.accept(Witness.Verdict.INTACT), addVerdict);
-        sentinel.runReadCheck(addVerdict);
+        Consumer<RollbackMarker.Verdict> addVerdict = joinTwoVerdicts(onVerdict);
+        rollbackMarker.runReadCheck(
+            _ -> addVerdict.accept(RollbackMarker.Verdict.INTACT), addVerdict);
+        existenceMarker.runReadCheck(addVerdict);
       }
     }
 
-    /** A CAS may have written a new version to a store that had lost the witness. */
-    private void verifyVersion(long sequence, Consumer<Witness.Verdict> onVerdict) {
+    /** A CAS may have written a new version to a store that had lost the rollback marker. */
+    private void verifyVersion(long sequence, Consumer<RollbackMarker.Verdict> onVerdict) {
       if (sequence <= verifiedSequence) {
-        onVerdict.accept(Witness.Verdict.INTACT);
+        onVerdict.accept(RollbackMarker.Verdict.INTACT);
         return;
       }
-      sentinel.runReadCheck(
+      existenceMarker.runReadCheck(
           verdict -> {
-            if (verdict == Witness.Verdict.INTACT) {
+            if (verdict == RollbackMarker.Verdict.INTACT) {
               verifiedSequence = Math.max(verifiedSequence, sequence);
             }
             onVerdict.accept(verdict);
           });
     }
 
-    private void checkObjects(Consumer<Witness.Verdict> onVerdict) {
-      if (sentinel.isCreated()) {
-        Consumer<Witness.Verdict> addVerdict = joinTwoVerdicts(onVerdict);
-        witness.runCheck(addVerdict);
-        sentinel.runCheck(addVerdict);
+    private void checkObjects(Consumer<RollbackMarker.Verdict> onVerdict) {
+      if (existenceMarker.isCreated()) {
+        Consumer<RollbackMarker.Verdict> addVerdict = joinTwoVerdicts(onVerdict);
+        rollbackMarker.runCheck(addVerdict);
+        existenceMarker.runCheck(addVerdict);
         return;
       }
-      // In this order, a state of the store that lacks the witness also lacks the sentinel.
-      witness.runCheck(
+      // In this order, a state of the store that lacks the rollback marker also lacks the existence
+      // marker.
+      rollbackMarker.runCheck(
           verdict -> {
-            if (verdict == Witness.Verdict.INTACT) {
-              sentinel.createSentinel(onVerdict);
+            if (verdict == RollbackMarker.Verdict.INTACT) {
+              existenceMarker.createExistenceMarker(onVerdict);
             } else {
               onVerdict.accept(verdict);
             }
           });
     }
 
-    private static Consumer<Witness.Verdict> joinTwoVerdicts(Consumer<Witness.Verdict> onWorst) {
-      List<Witness.Verdict> verdicts = new ArrayList<>();
+    private static Consumer<RollbackMarker.Verdict> joinTwoVerdicts(
+        Consumer<RollbackMarker.Verdict> onWorst) {
+      List<RollbackMarker.Verdict> verdicts = new ArrayList<>();
       return verdict -> {
         verdicts.add(verdict);
         if (verdicts.size() == 2) {

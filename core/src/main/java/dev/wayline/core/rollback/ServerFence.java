@@ -25,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stops running servers that stale reads keep from seeing an alarm. It overwrites every {@link
- * Witness} of a process in the {@link ProcessLog}, so that the next CAS on it fails. Servers of
- * release 0.3.0 and earlier are only in the member list and in listings, which may omit them.
+ * Rollback marker} of a process in the {@link ProcessLog}, so that the next CAS on it fails.
+ * Servers of release 0.3.0 and earlier are only in the member list and in listings, which may omit
+ * them.
  */
 public final class ServerFence {
-  /** Within this time a server that commits has checked its witness. */
+  /** Within this time a server that commits has checked its rollback marker. */
   public static final long EFFECT_MILLIS = 2 * CommitBarrier.CHECK_DELAY_MILLIS;
 
   private static final int CONCURRENCY = 64;
@@ -39,7 +40,7 @@ public final class ServerFence {
 
   private final StoreClient store;
   private final List<Integer> endpointIndexes;
-  private final Set<String> witnessNames = new TreeSet<>();
+  private final Set<String> rollbackMarkerNames = new TreeSet<>();
 
   public ServerFence(StoreClient store, int endpointCount) {
     this.store = store;
@@ -47,34 +48,36 @@ public final class ServerFence {
   }
 
   public void fenceServers(Runnable onFenced) {
-    fenceServers(Set.of(), this::writeMarker, onFenced);
+    fenceServers(Set.of(), this::writeFence, onFenced);
   }
 
   /** Leaves the process {@code processId} running. */
   void fencePeers(long processId, Runnable onFenced) {
     fenceServers(
         endpointIndexes.stream()
-            .map(index -> ObjectNames.getWitnessName(index, processId))
+            .map(index -> ObjectNames.getRollbackMarkerName(index, processId))
             .toList(),
-        (name, onWritten) -> swapMarker(name, 0, onWritten),
+        (name, onWritten) -> swapFence(name, 0, onWritten),
         onFenced);
   }
 
   private void fenceServers(
-      Collection<String> excludedNames, BiConsumer<String, Runnable> marker, Runnable onFenced) {
+      Collection<String> excludedNames,
+      BiConsumer<String, Runnable> fenceWriter,
+      Runnable onFenced) {
     Runnable awaitEffect =
-        () -> store.getLoop().schedule(witnessNames.isEmpty() ? 0 : EFFECT_MILLIS, onFenced);
+        () -> store.getLoop().schedule(rollbackMarkerNames.isEmpty() ? 0 : EFFECT_MILLIS, onFenced);
     Runnable onSourceRead =
         Join.afterTwoCalls(
             () -> {
-              excludedNames.forEach(witnessNames::remove);
-              Pipeline.runSteps(witnessNames, CONCURRENCY, marker, awaitEffect);
+              excludedNames.forEach(rollbackMarkerNames::remove);
+              Pipeline.runSteps(rollbackMarkerNames, CONCURRENCY, fenceWriter, awaitEffect);
             });
     new ProcessLog(store).readEntries(this::addMembers, () -> readMembers(onSourceRead));
     Pipeline.runSteps(
         endpointIndexes,
         CONCURRENCY,
-        (index, onListed) -> listWitnesses(index, null, onListed),
+        (index, onListed) -> listRollbackMarkers(index, null, onListed),
         onSourceRead);
   }
 
@@ -100,22 +103,25 @@ public final class ServerFence {
           Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
       for (Members.Member member : members.getMembersList()) {
         endpointIndexes.forEach(
-            index -> witnessNames.add(ObjectNames.getWitnessName(index, member.getProcessId())));
+            index ->
+                rollbackMarkerNames.add(
+                    ObjectNames.getRollbackMarkerName(index, member.getProcessId())));
       }
     } catch (CorruptObjectException e) {
       store.reportCorruption(name, e.getMessage());
     }
   }
 
-  private void listWitnesses(int endpointIndex, @Nullable String pageToken, Runnable onListed) {
+  private void listRollbackMarkers(
+      int endpointIndex, @Nullable String pageToken, Runnable onListed) {
     store.listObjects(
-        ObjectNames.getWitnessPrefix(endpointIndex),
+        ObjectNames.getRollbackMarkerPrefix(endpointIndex),
         pageToken,
         (result, request) -> {
           if (result instanceof ObjectStore.Page page) {
-            page.objects().forEach(object -> witnessNames.add(object.name()));
+            page.objects().forEach(object -> rollbackMarkerNames.add(object.name()));
             if (page.nextPageToken() != null) {
-              listWitnesses(endpointIndex, page.nextPageToken(), onListed);
+              listRollbackMarkers(endpointIndex, page.nextPageToken(), onListed);
               return true;
             }
           } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
@@ -126,8 +132,8 @@ public final class ServerFence {
         });
   }
 
-  /** As {@link #writeMarker}, for a server, which changes objects only by CAS. */
-  private void swapMarker(String name, int conflictCount, Runnable onWritten) {
+  /** As {@link #writeFence}, for a server, which changes objects only by CAS. */
+  private void swapFence(String name, int conflictCount, Runnable onWritten) {
     StoreRequest.Handler<ObjectStore.PutResult> onWrite =
         (result, _) -> {
           if (result instanceof Written) {
@@ -136,7 +142,7 @@ public final class ServerFence {
             Backoff.scheduleRetry(
                 store.getLoop(),
                 conflictCount,
-                () -> swapMarker(name, conflictCount + 1, onWritten));
+                () -> swapFence(name, conflictCount + 1, onWritten));
           }
           return true;
         };
@@ -151,15 +157,15 @@ public final class ServerFence {
               result instanceof Found found
                   ? new ObjectStore.IfMatch(found.tag())
                   : new ObjectStore.IfAbsent();
-          store.putObject(name, Witness.MARKER, precondition, Priority.CONTROL, onWrite);
+          store.putObject(name, RollbackMarker.FENCE, precondition, Priority.CONTROL, onWrite);
           return true;
         });
   }
 
-  private void writeMarker(String name, Runnable onWritten) {
+  private void writeFence(String name, Runnable onWritten) {
     store.putObject(
         name,
-        Witness.MARKER,
+        RollbackMarker.FENCE,
         new Unconditional(),
         Priority.CONTROL,
         (result, _) -> {

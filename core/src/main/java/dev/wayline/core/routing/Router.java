@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RoutingTable;
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.admission.CallScheduler;
-import dev.wayline.core.admission.Demand;
 import dev.wayline.core.catalog.QueueDirectory;
-import dev.wayline.core.membership.Owner;
-import dev.wayline.core.membership.SlotLoads;
-import dev.wayline.core.membership.View;
+import dev.wayline.core.cluster.membership.View;
+import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.cluster.placement.SlotLoads;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -273,7 +273,7 @@ public final class Router implements CommandSender {
       submitCall(call);
     } else {
       scheduler.queueCall(
-          Demand.ofCommand(call.getCommand()),
+          AdmissionClass.ofCommand(call.getCommand()),
           call.getMillisUntil(loop.getMonotonicMillis()),
           () -> submitCall(call),
           () -> call.sendFailure(FailureCode.OVERLOADED, "waited too long for CPU time"));

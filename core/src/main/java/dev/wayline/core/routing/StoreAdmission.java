@@ -2,8 +2,8 @@ package dev.wayline.core.routing;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.admission.AdmissionQueue;
-import dev.wayline.core.admission.Demand;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
@@ -68,7 +68,7 @@ final class StoreAdmission {
         Math.min(call.getCommand().getTimeoutMs(), Limits.ATTEMPT_TIMEOUT_MILLIS) / 2
             - call.getMillisUntil(storage.loop().getMonotonicMillis());
     queue.addCall(
-        Demand.ofCommand(call.getCommand()),
+        AdmissionClass.ofCommand(call.getCommand()),
         tryStart,
         timeoutMillis,
         () -> call.sendFailure(FailureCode.OVERLOADED, "waited too long for the congested store"));

@@ -4,7 +4,7 @@ import dev.wayline.core.port.Loop;
 
 /**
  * Limits the rate at which one loop's roots together remove rows in the background, so that their
- * calls keep most of the loop. See journal/bounded-memory.md.
+ * calls keep most of the loop. See journal/measurements/bounded-memory.md.
  */
 public final class CleanupRateLimiter {
   private static final int ROWS_PER_MILLISECOND = 20;

@@ -4,7 +4,7 @@ import dev.wayline.core.port.Loop;
 
 /**
  * Trades latency for larger batches while a loop is short of CPU time. On a fast store, a root is
- * otherwise rewritten for every few calls. See journal/batch-pacing.md.
+ * otherwise rewritten for every few calls. See journal/decisions/batch-pacing.md.
  *
  * <p>The interval rises while the loop's timers lag. It falls only once the server has CPU time to
  * spare, because the lag ends long before that, and would return at once.

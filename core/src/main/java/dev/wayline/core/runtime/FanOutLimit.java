@@ -7,8 +7,8 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.FollowUps;
 
 /**
- * Slows the hand-overs whose follow-ups go to many queues on a full server, since the outbox needs
- * memory for each destination. Meanwhile the follow-ups wait in their key's task result.
+ * Slows the result transfers whose follow-ups go to many queues on a full server, since the outbox
+ * needs memory for each destination. Meanwhile the follow-ups wait in their key's task result.
  */
 public final class FanOutLimit {
   private FanOutLimit() {}

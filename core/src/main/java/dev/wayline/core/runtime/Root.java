@@ -52,7 +52,7 @@ public final class Root {
   private final TaskScope scope;
   private final RootContent content;
   private final RootClock clock;
-  private final MoveHorizon moveHorizon;
+  private final FailoverGraceCutoff failoverGraceCutoff;
   private final Deduplicator deduplicator;
   private final Compactor compactor;
   private final ExpiryTimer expiryTimer;
@@ -92,8 +92,8 @@ public final class Root {
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
     content.getRecords().raiseHorizon(context.format().getRequestHorizonMs());
     clock = new RootClock(storage, context.serviceClock(), version);
-    moveHorizon = new MoveHorizon(version);
-    stalls.setInheritedHorizon(clock.toMonotonicMillis(moveHorizon.getMillis()));
+    failoverGraceCutoff = new FailoverGraceCutoff(version);
+    stalls.setInheritedHorizon(clock.toMonotonicMillis(failoverGraceCutoff.getMillis()));
     expiryTimer =
         new ExpiryTimer(
             storage.loop(),
@@ -333,7 +333,7 @@ public final class Root {
     machine.prepareCommit();
     RootContent.NextVersion next = content.buildNextVersion(getClockMillis());
     clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
-    moveHorizon.stampVersion(next.version(), getTable().getExpiries().getNextMillis());
+    failoverGraceCutoff.stampVersion(next.version(), getTable().getExpiries().getNextMillis());
     if (getId().kind() == RootRef.Kind.SHARD
         && getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
       next.version().setShardCount(getFormat().getShardCount());

@@ -221,7 +221,7 @@ public final class RootHost {
     StateMemory memory = storage.stateMemory();
     Command command = call.getCommand();
     long nowMillis = storage.loop().getMonotonicMillis();
-    if (!FanOutLimit.tryAdmitFollowUps(storage, command.getHandOver().getFollowUps())) {
+    if (!FanOutLimit.tryAdmitFollowUps(storage, command.getApplyTaskResult().getFollowUps())) {
       return false;
     }
     return switch (command.getOperationCase()) {
@@ -240,8 +240,8 @@ public final class RootHost {
     return switch (command.getOperationCase()) {
       case ENQUEUE ->
           command.getSerializedSize()
-              + ROW_OVERHEAD_BYTES * (command.getEnqueue().getRunsCount() - 1);
-      case WRITE_STATE, COMPLETE, RELAY, HAND_OVER, CREATE_GROUP, INDEX_KEYS ->
+              + ROW_OVERHEAD_BYTES * (command.getEnqueue().getBatchesCount() - 1);
+      case WRITE_STATE, COMPLETE, RELAY, APPLY_TASK_RESULT, CREATE_GROUP, INDEX_KEYS ->
           command.getSerializedSize();
       default -> 0;
     };

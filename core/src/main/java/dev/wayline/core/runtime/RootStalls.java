@@ -70,7 +70,7 @@ final class RootStalls {
             : Math.max(gracePeriods.getLatestEndMillis(), serverStalls.getGraceEndMillis());
   }
 
-  /** {@code horizonMillis} is the loaded version's {@link MoveHorizon}. */
+  /** {@code horizonMillis} is the loaded version's {@link FailoverGraceCutoff}. */
   void setInheritedHorizon(long horizonMillis) {
     inheritedHorizonMillis = horizonMillis;
   }

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /**
  * Copies the live payloads of some objects to new ones, so that those can be deleted. It finds
  * their rows, copies the payloads in the order of their objects, and updates the rows in key order.
- * Each step thus reads an object or a block once. See journal/evacuation.md.
+ * Each step thus reads an object or a block once. See journal/decisions/evacuation.md.
  *
  * <p>Rows change meanwhile. A row is updated only if it still has the payload that was copied. One
  * that is missed keeps its object until a later evacuation.

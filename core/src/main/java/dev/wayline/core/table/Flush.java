@@ -164,7 +164,7 @@ final class Flush {
     }
     Entry entry = row.getEntry();
     ByteString data = entry.getPayload().getData();
-    boolean isDelayed = entry.getRun().getDueWallMs() != 0;
+    boolean isDelayed = entry.getEnqueuedBatch().getDueWallMs() != 0;
     return data.size() > (isDelayed ? limits.getMaxDelayedRowBytes() : maxKeptBytes)
         ? data
         : ByteString.EMPTY;

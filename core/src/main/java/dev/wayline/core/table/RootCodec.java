@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a root a second checksum, which omits the keys' inline values. Those are most of a key's
  * root, and have their own SHA-256. If only they are damaged, the tokens, versions and leases are
- * therefore known to be intact, and a holder can replace the value. See journal/damaged-values.md.
+ * therefore known to be intact, and a holder can replace the value. See
+ * journal/decisions/damaged-values.md.
  */
 public final class RootCodec {
   /** A server treats it like an absent root. Creating it proves the absence. */

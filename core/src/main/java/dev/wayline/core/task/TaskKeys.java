@@ -52,7 +52,7 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
       Root root,
       CommandSender sender,
       KeyWriter writer,
-      Consumer<Command.HandOver> localPartitions) {
+      Consumer<Command.ApplyTaskResult> localPartitions) {
     this.root = root;
     this.writer = writer;
     keys = new KeyMachine(root, writer, this);

@@ -37,10 +37,10 @@ public final class TaskResults {
 
   private final Root root;
   private final CommandSender sender;
-  private final Consumer<Command.HandOver> localPartitions;
+  private final Consumer<Command.ApplyTaskResult> localPartitions;
   private int pendingCount;
 
-  TaskResults(Root root, CommandSender sender, Consumer<Command.HandOver> localPartitions) {
+  TaskResults(Root root, CommandSender sender, Consumer<Command.ApplyTaskResult> localPartitions) {
     this.root = root;
     this.sender = sender;
     this.localPartitions = localPartitions;
@@ -59,7 +59,7 @@ public final class TaskResults {
   void resendAll() {
     for (Row row : root.getTable().listResident(RowKind.TASK_RESULT.toKey())) {
       pendingCount++;
-      handOver(row.getKey(), row.getEntry().getTaskResult(), /* requestHash= */ 0, 0);
+      taskResult(row.getKey(), row.getEntry().getTaskResult(), /* requestHash= */ 0, 0);
     }
   }
 
@@ -84,13 +84,13 @@ public final class TaskResults {
   void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {
     boolean recordsExpiry =
         command == null && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5);
-    Command.HandOver handOver =
+    Command.ApplyTaskResult taskResult =
         TaskRules.createResult(key, recordsExpiry ? TaskRules.EXPIRY_COMMAND : command);
-    TaskResult result = handOver.getResult();
+    TaskResult result = taskResult.getResult();
     if (getPartitionRoot(result).equals(root.getId())
-        && FanOutLimit.tryAdmitFollowUps(root.getStorage(), handOver.getFollowUps())) {
+        && FanOutLimit.tryAdmitFollowUps(root.getStorage(), taskResult.getFollowUps())) {
       root.getStorage().counters().incrementCounter(Counter.SAME_ROOT_TASKS);
-      localPartitions.accept(handOver);
+      localPartitions.accept(taskResult);
       return;
     }
     Entry existing = findResult(keyRow, result.getTask());
@@ -102,13 +102,13 @@ public final class TaskResults {
               rowKey,
               Entry.newBuilder()
                   .setTaskResult(result)
-                  .setPayload(Payloads.createInline(handOver.getFollowUps()))
+                  .setPayload(Payloads.createInline(taskResult.getFollowUps()))
                   .build());
       long requestHash =
           command != null && command.hasComplete()
               ? TaskRules.hashRequest(command.getRequest())
               : 0;
-      root.afterCommit(() -> handOver(rowKey, result, requestHash, 0));
+      root.afterCommit(() -> taskResult(rowKey, result, requestHash, 0));
     }
   }
 
@@ -118,21 +118,24 @@ public final class TaskResults {
         () ->
             readResult(
                 result,
-                handOver -> call.sendReply(Reply.newBuilder().setHandOver(handOver).build()),
+                taskResult ->
+                    call.sendReply(Reply.newBuilder().setApplyTaskResult(taskResult).build()),
                 call::sendFailure));
   }
 
   private void readResult(
-      Entry entry, Consumer<Command.HandOver.Builder> onResult, Consumer<Failure> onFailure) {
-    Command.HandOver.Builder handOver =
-        Command.HandOver.newBuilder().setResult(entry.getTaskResult());
+      Entry entry,
+      Consumer<Command.ApplyTaskResult.Builder> onResult,
+      Consumer<Failure> onFailure) {
+    Command.ApplyTaskResult.Builder taskResult =
+        Command.ApplyTaskResult.newBuilder().setResult(entry.getTaskResult());
     root.readPayload(
         entry.getPayload(),
-        followUps -> onResult.accept(handOver.setFollowUps(followUps)),
+        followUps -> onResult.accept(taskResult.setFollowUps(followUps)),
         onFailure);
   }
 
-  private void handOver(RowKey rowKey, TaskResult result, long requestHash, int failureCount) {
+  private void taskResult(RowKey rowKey, TaskResult result, long requestHash, int failureCount) {
     Entry entry = findUnchanged(rowKey, result);
     if (entry == null) {
       return;
@@ -142,7 +145,7 @@ public final class TaskResults {
             Backoff.scheduleRetry(
                 root.getLoop(),
                 failureCount + 4,
-                () -> handOver(rowKey, result, requestHash, failureCount + 1));
+                () -> taskResult(rowKey, result, requestHash, failureCount + 1));
     Consumer<Reply> onReply =
         root.getScope()
             .guardCallback(
@@ -155,10 +158,10 @@ public final class TaskResults {
                 });
     readResult(
         entry,
-        handOver ->
+        taskResult ->
             sender.sendCommand(
                 getPartitionRoot(result),
-                Command.newBuilder().setHandOver(handOver.setRequestHash(requestHash)),
+                Command.newBuilder().setApplyTaskResult(taskResult.setRequestHash(requestHash)),
                 onReply),
         _ -> retry.run());
   }

@@ -68,7 +68,7 @@ public final class TaskRules {
   }
 
   /** Describes the end of {@code key}'s task lease by {@code command}, or by its expiry if null. */
-  static Command.HandOver createResult(KeyState key, @Nullable Command command) {
+  static Command.ApplyTaskResult createResult(KeyState key, @Nullable Command command) {
     Holder holder =
         Holder.newBuilder().setToken(key.getToken()).setTask(key.getLease().getTask()).build();
     return createResult(
@@ -76,7 +76,7 @@ public final class TaskRules {
   }
 
   /** Describes the end of the lease of {@code holder} on {@code key} by {@code cause}. */
-  public static Command.HandOver createResult(String key, Holder holder, Command cause) {
+  public static Command.ApplyTaskResult createResult(String key, Holder holder, Command cause) {
     TaskResult.Builder result =
         TaskResult.newBuilder()
             .setTask(holder.getTask())
@@ -87,7 +87,7 @@ public final class TaskRules {
     if (cause.getRelease().hasReason()) {
       result.setReason(cause.getRelease().getReason());
     }
-    return Command.HandOver.newBuilder()
+    return Command.ApplyTaskResult.newBuilder()
         .setResult(result)
         .setFollowUps(cause.getComplete().getFollowUps())
         .build();

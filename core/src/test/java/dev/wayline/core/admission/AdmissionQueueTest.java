@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each call takes one of {@code permitCount} permits. */
 class AdmissionQueueTest {
-  private static final Demand DEMAND = new Demand(Priority.NORMAL, false, "flow", 1, 0);
+  private static final AdmissionClass ADMISSION_CLASS =
+      new AdmissionClass(Priority.NORMAL, false, "flow", 1, 0);
 
   private final ScriptedStore loop = new ScriptedStore();
   private final AdmissionQueue queue = new AdmissionQueue(loop, new Counters());
@@ -22,11 +23,11 @@ class AdmissionQueueTest {
 
   @Test
   void callsStartInOrderAsTheResourceBecomesAvailable() {
-    queue.submitCall(DEMAND, createCall("first"));
-    queue.submitCall(DEMAND, createCall("cancelled")).cancel();
+    queue.submitCall(ADMISSION_CLASS, createCall("first"));
+    queue.submitCall(ADMISSION_CLASS, createCall("cancelled")).cancel();
     loop.runForMillis(100);
     permitCount = 1;
-    queue.submitCall(DEMAND, createCall("second"));
+    queue.submitCall(ADMISSION_CLASS, createCall("second"));
     loop.runForMillis(100);
     assertThat(events).containsExactly("first");
 
@@ -39,8 +40,8 @@ class AdmissionQueueTest {
 
   @Test
   void callEitherStartsOrTimesOut() {
-    queue.addCall(DEMAND, createCall("late"), 100, () -> events.add("late timeout"));
-    queue.addCall(DEMAND, createCall("timely"), 300, () -> events.add("timely timeout"));
+    queue.addCall(ADMISSION_CLASS, createCall("late"), 100, () -> events.add("late timeout"));
+    queue.addCall(ADMISSION_CLASS, createCall("timely"), 300, () -> events.add("timely timeout"));
     loop.runForMillis(200);
     permitCount = 5;
     queue.startCalls(Integer.MAX_VALUE);
@@ -55,7 +56,7 @@ class AdmissionQueueTest {
         () -> {
           throw new IllegalStateException("the call has a defect");
         };
-    queue.addCall(DEMAND, throwingCall, 100, () -> events.add("timeout"));
+    queue.addCall(ADMISSION_CLASS, throwingCall, 100, () -> events.add("timeout"));
 
     assertThatIllegalStateException().isThrownBy(() -> queue.startCalls(1));
     loop.runForMillis(200);

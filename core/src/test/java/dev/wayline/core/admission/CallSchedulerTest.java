@@ -105,8 +105,8 @@ class CallSchedulerTest {
     complete.setKey("key").setComplete(Command.Complete.getDefaultInstance());
     next.getQueueBuilder().setName("queue");
     for (int index = 0; index < 500; index++) {
-      submitCall("c", Demand.ofCommand(complete.build()));
-      submitCall("n", Demand.ofCommand(next.build()));
+      submitCall("c", AdmissionClass.ofCommand(complete.build()));
+      submitCall("n", AdmissionClass.ofCommand(next.build()));
     }
 
     loop.runForMillis(5000);
@@ -120,20 +120,20 @@ class CallSchedulerTest {
 
   private void submitRequests(String name, Request request, int count) {
     for (int index = 0; index < count; index++) {
-      submitCall(name, Demand.ofRequest(request));
+      submitCall(name, AdmissionClass.ofRequest(request));
     }
   }
 
-  private void submitCall(String name, Demand demand) {
+  private void submitCall(String name, AdmissionClass admissionClass) {
     Runnable start =
         () -> {
           events.add(name);
           loop.spendMillis(1);
         };
-    if (scheduler.tryStartCall(demand.priority())) {
+    if (scheduler.tryStartCall(admissionClass.priority())) {
       start.run();
     } else {
-      scheduler.queueCall(demand, 0, start, () -> events.add("timeout"));
+      scheduler.queueCall(admissionClass, 0, start, () -> events.add("timeout"));
     }
   }
 }

@@ -18,7 +18,7 @@ class CatalogRulesTest {
   void firstUseCreatesOnePartitionAndALateCreationChangesNothing() {
     assertThat(deleteQueue().getVersion()).isZero();
     createQueue();
-    assertCountAndSpan(1, 1);
+    assertCountAndIndexLimit(1, 1);
     assertThat(configureMinimum(4)).isEqualTo(createQueue());
     assertThat(deleteQueue()).isEqualTo(createQueue());
   }
@@ -26,12 +26,12 @@ class CatalogRulesTest {
   @Test
   void spanOutlastsTheCountUntilThePartitionsAreClosed() {
     growAndShrink();
-    assertCountAndSpan(1, 8);
+    assertCountAndIndexLimit(1, 8);
     // Partition 2 still has a delayed message.
-    reduceSpan(queue, 3);
-    assertCountAndSpan(1, 3);
-    reduceSpan(queue, 1);
-    assertCountAndSpan(1, 1);
+    reduceIndexLimit(queue, 3);
+    assertCountAndIndexLimit(1, 3);
+    reduceIndexLimit(queue, 1);
+    assertCountAndIndexLimit(1, 1);
   }
 
   @Test
@@ -40,19 +40,19 @@ class CatalogRulesTest {
     QueueEntry closed = growAndShrink();
     // A follow-up reaches partition 5, which needs a higher version before it may store that.
     assertThat(openPartition(closed, 5).getVersion()).isGreaterThan(closed.getVersion());
-    // The coordinator's reduction would now leave the follow-up outside the span.
-    reduceSpan(closed, 1);
-    assertCountAndSpan(1, 8);
+    // The coordinator's reduction would now leave the follow-up outside the index limit.
+    reduceIndexLimit(closed, 1);
+    assertCountAndIndexLimit(1, 8);
   }
 
   @Test
   void followUpAfterTheReductionWidensTheSpanOnce() {
     QueueEntry closed = growAndShrink();
-    reduceSpan(closed, 1);
+    reduceIndexLimit(closed, 1);
     QueueEntry opened = openPartition(closed, 5);
-    assertCountAndSpan(1, 6);
+    assertCountAndIndexLimit(1, 6);
     // Copies of both commands arrive late.
-    reduceSpan(closed, 1);
+    reduceIndexLimit(closed, 1);
     assertThat(openPartition(closed, 5)).isEqualTo(opened);
   }
 
@@ -60,9 +60,9 @@ class CatalogRulesTest {
   void pausedCoordinatorCannotUndoItsSuccessorsGrowth() {
     QueueEntry stale = growAndShrink();
     setCount(queue, 12);
-    reduceSpan(stale, 1);
+    reduceIndexLimit(stale, 1);
     setCount(stale, 2);
-    assertCountAndSpan(12, 12);
+    assertCountAndIndexLimit(12, 12);
   }
 
   @Test
@@ -70,11 +70,11 @@ class CatalogRulesTest {
     configureMinimum(4);
     assertThat(deleteQueue().getDeleted()).isTrue();
     // Tasks in flight survive the purge, and their follow-ups must still be relayed.
-    assertCountAndSpan(1, 4);
-    reduceSpan(queue, QueueRoutes.getNeededSpan(queue));
-    assertCountAndSpan(1, 0);
+    assertCountAndIndexLimit(1, 4);
+    reduceIndexLimit(queue, QueueRoutes.getNeededIndexLimit(queue));
+    assertCountAndIndexLimit(1, 0);
     assertThat(openPartition(QueueEntry.getDefaultInstance(), 2).getDeleted()).isFalse();
-    assertCountAndSpan(1, 3);
+    assertCountAndIndexLimit(1, 3);
   }
 
   @Test
@@ -91,11 +91,11 @@ class CatalogRulesTest {
     setCount(queue, 9);
     configureMinimum(3);
     assertThat(configureMinimum(0).getSettings().getPartitions()).isEqualTo(3);
-    assertCountAndSpan(9, 9);
+    assertCountAndIndexLimit(9, 9);
     configureMinimum(2);
-    assertCountAndSpan(2, 9);
+    assertCountAndIndexLimit(2, 9);
     configureMinimum(256);
-    assertCountAndSpan(MAX_COUNT, MAX_COUNT);
+    assertCountAndIndexLimit(MAX_COUNT, MAX_COUNT);
   }
 
   private QueueEntry growAndShrink() {
@@ -119,8 +119,8 @@ class CatalogRulesTest {
     return applyCommand(Command.newBuilder().setQueue(known).setSetPartitionCount(count));
   }
 
-  private void reduceSpan(QueueEntry known, int span) {
-    applyCommand(Command.newBuilder().setQueue(known).setReduceSpan(span));
+  private void reduceIndexLimit(QueueEntry known, int partitionIndexLimit) {
+    applyCommand(Command.newBuilder().setQueue(known).setReduceIndexLimit(partitionIndexLimit));
   }
 
   private QueueEntry openPartition(QueueEntry known, int index) {
@@ -134,8 +134,8 @@ class CatalogRulesTest {
     return next;
   }
 
-  private void assertCountAndSpan(int expectedCount, int expectedSpan) {
+  private void assertCountAndIndexLimit(int expectedCount, int expectedIndexLimit) {
     assertThat(queue.getPartitionCount()).as("partition_count").isEqualTo(expectedCount);
-    assertThat(queue.getSpan()).as("span").isEqualTo(expectedSpan);
+    assertThat(queue.getPartitionIndexLimit()).as("span").isEqualTo(expectedIndexLimit);
   }
 }

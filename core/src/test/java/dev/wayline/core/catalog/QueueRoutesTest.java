@@ -43,7 +43,11 @@ class QueueRoutesTest {
     QueueRoutes before = createRoutes("queue", 64, 0);
     QueueRoutes after =
         before.withEntry(
-            before.entry().toBuilder().setVersion(9).setPartitionCount(64).setSpan(64).build());
+            before.entry().toBuilder()
+                .setVersion(9)
+                .setPartitionCount(64)
+                .setPartitionIndexLimit(64)
+                .build());
     for (int count = 1; count <= 64; count++) {
       for (String key : List.of("", "key")) {
         assertThat(after.getRoot(after.selectIndex(count, -77, key)))

@@ -1,20 +1,20 @@
 package dev.wayline.core.group;
 
-import static dev.wayline.core.group.TallyEvent.ADDED;
-import static dev.wayline.core.group.TallyEvent.ARRIVED;
-import static dev.wayline.core.group.TallyEvent.BECAME_DEAD;
-import static dev.wayline.core.group.TallyEvent.DONE;
-import static dev.wayline.core.group.TallyEvent.HOLD_ENDED;
-import static dev.wayline.core.group.TallyEvent.HOLD_STARTED;
-import static dev.wayline.core.group.TallyEvent.LEFT_DEAD;
-import static dev.wayline.core.group.TallyEvent.MOVED;
+import static dev.wayline.core.group.GroupEvent.ADDED;
+import static dev.wayline.core.group.GroupEvent.ARRIVED;
+import static dev.wayline.core.group.GroupEvent.BECAME_DEAD;
+import static dev.wayline.core.group.GroupEvent.DONE;
+import static dev.wayline.core.group.GroupEvent.LEFT_DEAD;
+import static dev.wayline.core.group.GroupEvent.MOVED;
+import static dev.wayline.core.group.GroupEvent.RESERVATION_ENDED;
+import static dev.wayline.core.group.GroupEvent.RESERVATION_STARTED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.core.proto.Group;
 import dev.wayline.core.proto.GroupPhase;
-import dev.wayline.core.proto.GroupTally;
+import dev.wayline.core.proto.MemberCounts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,18 +24,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Scripts the races between a group's home and its members "a", "b" and "c". */
+/** Scripts the races between a group's root and its members "a", "b" and "c". */
 final class GroupRulesTest {
-  private final Map<String, GroupTally.Builder> tallies = new TreeMap<>();
-  private final Map<String, GroupTally> reportedTallies = new HashMap<>();
+  private final Map<String, MemberCounts.Builder> allCounts = new TreeMap<>();
+  private final Map<String, MemberCounts> reportedCounts = new HashMap<>();
   private Group group = Group.newBuilder().setPhase(GroupPhase.OPEN).setIsAnnounced(true).build();
   private GroupRules.Summary summary = GroupRules.Summary.EMPTY;
 
   @BeforeEach
   void joinMembers() {
     for (String member : List.of("a", "b", "c")) {
-      tallies.put(member, GroupTally.newBuilder());
-      reportTally(member);
+      allCounts.put(member, MemberCounts.newBuilder());
+      reportCounts(member);
     }
   }
 
@@ -46,14 +46,14 @@ final class GroupRulesTest {
     // The task completes at b with two follow-ups. One is done at c, and only c reports.
     countEvents("b", ARRIVED, ADDED, ADDED, DONE);
     countEvents("c", ARRIVED, DONE);
-    reportTally("c");
+    reportCounts("c");
     assertThat(GroupRules.needsRound(group, summary)).isTrue();
 
     runRound(() -> {});
     assertStatus("closed", 1, 2, 0);
 
     countEvents("c", ARRIVED, DONE);
-    reportTally("c");
+    reportCounts("c");
     runRound(() -> {});
     assertStatus("finished", 0, 3, 0);
   }
@@ -62,13 +62,13 @@ final class GroupRulesTest {
   void roundWhoseRepliesAddUpByChanceEndsNothing() {
     group = GroupRules.raisePhase(group, GroupPhase.CLOSED);
     GroupRules.Summary before = summary;
-    reportTally("b");
+    reportCounts("b");
     // An enqueue reaches a before the round does. Its task completes at b, which has replied.
     countEvents("a", ADDED, ARRIVED, MOVED);
     countEvents("b", ARRIVED, ADDED, ADDED, DONE);
     countEvents("c", ARRIVED, DONE);
-    reportTally("a");
-    reportTally("c");
+    reportCounts("a");
+    reportCounts("c");
 
     assertThat(GroupRules.isEmpty(summary)).isTrue();
     assertThat(GroupRules.decideRound(group, before, group, summary))
@@ -77,26 +77,26 @@ final class GroupRulesTest {
 
   @Test
   void holdCoversAFollowUpThatOnlyItsKeyKnows() {
-    countEvents("a", HOLD_STARTED);
+    countEvents("a", RESERVATION_STARTED);
     closeGroup();
     runRound(() -> {});
     assertStatus("closed", 0, 0, 0);
 
-    countEvents("a", ADDED, HOLD_ENDED);
+    countEvents("a", ADDED, RESERVATION_ENDED);
     runRound(() -> {});
     assertStatus("closed", 1, 0, 0);
   }
 
   @ParameterizedTest
   @CsvSource({"REMOVED, failed", "SKIPPED, finished"})
-  void deadLetterKeepsTheGroupClosedUntilItIsDeleted(TallyEvent deletion, String expectedState) {
+  void deadLetterKeepsTheGroupClosedUntilItIsDeleted(GroupEvent deletion, String expectedState) {
     countEvents("a", ADDED, ARRIVED, BECAME_DEAD);
     closeGroup();
     assertStatus("closed", 0, 0, 1);
     assertThat(GroupRules.needsRound(group, summary)).isFalse();
 
     countEvents("a", LEFT_DEAD, deletion);
-    reportTally("a");
+    reportCounts("a");
     runRound(() -> {});
     assertStatus(expectedState, 0, 0, 0);
   }
@@ -132,17 +132,17 @@ final class GroupRulesTest {
   }
 
   /** Commits {@code events}, each for one message, at {@code member}. */
-  private void countEvents(String member, TallyEvent... events) {
-    GroupTally.Builder tally = requireNonNull(tallies.get(member));
-    for (TallyEvent event : events) {
-      event.applyTo(tally.getCountsBuilder(), 1);
+  private void countEvents(String member, GroupEvent... events) {
+    MemberCounts.Builder memberCounts = requireNonNull(allCounts.get(member));
+    for (GroupEvent event : events) {
+      event.applyTo(memberCounts.getCountsBuilder(), 1);
     }
-    tally.setRevision(tally.getRevision() + 1);
+    memberCounts.setRevision(memberCounts.getRevision() + 1);
   }
 
-  private void reportTally(String member) {
-    GroupTally tally = requireNonNull(tallies.get(member)).build();
-    summary = summary.replaceTally(reportedTallies.put(member, tally), tally);
+  private void reportCounts(String member) {
+    MemberCounts memberCounts = requireNonNull(allCounts.get(member)).build();
+    summary = summary.replaceCounts(reportedCounts.put(member, memberCounts), memberCounts);
   }
 
   private void closeGroup() {
@@ -154,7 +154,7 @@ final class GroupRulesTest {
     Group announced = group;
     GroupRules.Summary before = summary;
     concurrentStep.run();
-    tallies.keySet().forEach(this::reportTally);
+    allCounts.keySet().forEach(this::reportCounts);
     group =
         GroupRules.decideRound(announced, before, group, summary)
                 instanceof GroupRules.Continue(Group next)

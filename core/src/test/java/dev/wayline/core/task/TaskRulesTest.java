@@ -168,12 +168,12 @@ class TaskRulesTest {
   }
 
   /** Ends the lease by {@code command}, or by its expiry if that is null. */
-  private Command.HandOver endLease(@Nullable Command command) {
-    Command.HandOver handOver = TaskRules.createResult(key, command);
+  private Command.ApplyTaskResult endLease(@Nullable Command command) {
+    Command.ApplyTaskResult taskResult = TaskRules.createResult(key, command);
     if (TaskRules.replacesResult(result, command == null)) {
-      result = handOver.getResult();
+      result = taskResult.getResult();
     }
     key = key.toBuilder().clearLease().build();
-    return handOver;
+    return taskResult;
   }
 }

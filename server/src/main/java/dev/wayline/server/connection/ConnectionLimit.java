@@ -2,7 +2,7 @@ package dev.wayline.server.connection;
 
 import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.wayline.store.DescriptorBudget;
+import dev.wayline.transport.DescriptorBudget;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Semaphore;
 

@@ -3,7 +3,7 @@ package dev.wayline.server.gateway;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
-import dev.wayline.core.admission.Demand;
+import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.port.MemoryPool;
@@ -104,7 +104,7 @@ public final class RequestMemory {
     long byteCount = reservation.getReservedBytes();
     long freeBytes =
         (long) (getMaxFraction(0) * pool.getCapacityBytes()) - pool.getUsedBytes() + byteCount;
-    long[] hashes = {Demand.ofRequest(request).flow().hashCode(), connection.hashCode()};
+    long[] hashes = {AdmissionClass.ofRequest(request).flow().hashCode(), connection.hashCode()};
     if (!Arrays.stream(hashes).allMatch(hash -> tenants.isWithinShare(hash, freeBytes))) {
       throw new RefusedException(
           FailureCode.OVERLOADED,

@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
  * Authenticates RPCs and dispatches them. One instance serves every loop.
  *
  * <p>gRPC is served directly on Netty's HTTP/2 codec, because grpc-java buffers a whole message
- * before the application can reserve memory for it. See journal/server-memory.md.
+ * before the application can reserve memory for it. See journal/decisions/server-memory.md.
  */
 public final class GrpcApi {
   private static final String SERVICE_PATH = "/" + WaylineGrpc.SERVICE_NAME + "/";

@@ -157,7 +157,8 @@ final class GrpcStream {
 
   /**
    * Sends and flushes a message. One that fits in a frame and in both windows bypasses the flow
-   * controller's queues, and reaches the socket as a single buffer. See journal/cycle-cpu.md.
+   * controller's queues, and reaches the socket as a single buffer. See
+   * journal/measurements/cycle-cpu.md.
    */
   void sendAndFlush(MessageLite message) {
     int messageBytes = message.getSerializedSize();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Prints messages by the proto3 JSON mapping, with their original field names and zero values. It
  * translates a message's binary encoding, whose fields are in the order of their numbers, because
- * reading each field by reflection costs more. See journal/transport-cpu.md.
+ * reading each field by reflection costs more. See journal/measurements/transport-cpu.md.
  */
 final class JsonPrinter {
   private static final JsonFactory FACTORY = new JsonFactory();

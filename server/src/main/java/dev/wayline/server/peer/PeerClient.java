@@ -7,7 +7,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.server.security.SecurityConfig;
-import dev.wayline.store.NettyTransport;
+import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * loop, so that a busy loop delays neither heartbeats nor another loop's calls.
  *
  * <p>Every call waits for the store anyway, so the frames of a twentieth of the store's latency
- * share a packet and a wake-up. See journal/peer-links.md.
+ * share a packet and a wake-up. See journal/decisions/peer-links.md.
  */
 public final class PeerNetwork {
   private static final int TICKS_PER_STORE_WRITE = 20;

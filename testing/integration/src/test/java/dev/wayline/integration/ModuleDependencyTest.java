@@ -21,8 +21,10 @@ class ModuleDependencyTest {
       Map.ofEntries(
           Map.entry("api", Set.of()),
           Map.entry("core", Set.of("api")),
-          Map.entry("store", Set.of("api", "core")),
-          Map.entry("server", Set.of("api", "core", "store")),
+          Map.entry("transport", Set.of("core")),
+          Map.entry("store", Set.of("api", "core", "transport")),
+          Map.entry("backup", Set.of("api", "core", "transport")),
+          Map.entry("server", Set.of("api", "core", "transport", "store", "backup")),
           Map.entry("client", Set.of("api")),
           Map.entry("examples", Set.of("api", "client")),
           // These two judge the server, so they share no code with it.

@@ -23,6 +23,7 @@ import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.transport.FutureStore;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -104,7 +105,8 @@ final class RealStoreTest {
 
   @Test
   void onlySeaweedFsIsKnownNotToSync() {
-    assertThat(StoreRisk.findRisks(store.fetchWriteHeaders("a/key").join().orElseThrow()))
+    assertThat(
+            StoreRisk.findRisks(S3Queries.fetchWriteHeaders(store, "a/key").join().orElseThrow()))
         .isEqualTo(kind == StoreProcess.Kind.MINIO ? Set.of() : Set.of(StoreRisk.UNSYNCED));
   }
 

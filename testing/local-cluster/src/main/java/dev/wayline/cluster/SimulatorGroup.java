@@ -28,7 +28,7 @@ final class SimulatorGroup {
       // ZGC commits its initial heap, by default a 64th of the machine's memory for each process.
       jvmFlags.add("-Xms64m");
       // Otherwise each process fills a fifth of the machine's memory before it collects. See
-      // journal/load-generator.md.
+      // journal/decisions/load-generator.md.
       jvmFlags.add("-XX:ZCollectionIntervalMinor=3");
       jvmFlags.addAll(options.storeJvmFlags);
       processes.add(

@@ -72,7 +72,7 @@ final class BucketInvariants implements Persistence {
     }
     String name = object.name();
     ByteString bytes = UnsafeByteOperations.unsafeWrap(body.readBytes(0, body.getSize()));
-    // The witness of a fenced server of release 0.2.0 has no envelope.
+    // The rollback marker of a fenced server of release 0.2.0 has no envelope.
     Supplier<String> content =
         () ->
             bytes.size() >= Envelope.HEADER_BYTES

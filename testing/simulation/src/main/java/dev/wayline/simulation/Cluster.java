@@ -70,7 +70,7 @@ final class Cluster {
               createLocalState(config.address(), resources.getLast().loop()));
   private double wrongListingFraction;
   private long wallOriginMillis = WALL_ORIGIN_MILLIS;
-  private long witnessWriteCount;
+  private long rollbackMarkerWriteCount;
   private ToLongFunction<String> writeDelayMillis = _ -> 0;
   private boolean createsOnIfMatch;
   private int storeEndpointCount = 1;
@@ -201,7 +201,7 @@ final class Cluster {
   void submitStoreRequest(
       ServerProcess caller, StoreRequest request, Consumer<StoreReply> callback) {
     if (request.isWrite() && request.names().getFirst().contains("/witness/")) {
-      witnessWriteCount++;
+      rollbackMarkerWriteCount++;
     }
     // Before the filter, so that a pause which the filter injects follows the request.
     long delayMicros =
@@ -317,8 +317,8 @@ final class Cluster {
     return serverCounters.stream().mapToLong(counters -> counters.getTotal(counter)).sum();
   }
 
-  long getWitnessWriteCount() {
-    return witnessWriteCount;
+  long getRollbackMarkerWriteCount() {
+    return rollbackMarkerWriteCount;
   }
 
   /** Sets the configuration of later processes. */

@@ -116,7 +116,7 @@ final class ColdRollbackRun {
         !scheduler.runUntil(
             () -> cluster.getProcesses().stream().anyMatch(server -> server.getNode().isReady()),
             20_000),
-        "A server became ready on a store that lacks its predecessor's witness");
+        "A server became ready on a store that lacks its predecessor's rollback marker");
   }
 
   private void runLeaseCycles() {

@@ -5,7 +5,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 
 /**
  * The CPU time of a warm server's work, as a linear function of its counters. A loop starts no task
- * until the previous one's time has passed. journal/virtual-cpu.md has the calibration.
+ * until the previous one's time has passed. journal/decisions/virtual-cpu.md has the calibration.
  *
  * @param coreCount each server's loops, without the control loop
  * @param slowdown multiplies every cost, so that a test saturates a loop with a smaller load

@@ -29,7 +29,7 @@ final class Network {
   private boolean sparesHeartbeats;
   private double holdFraction;
   private long releaseMicros;
-  private long handOverDelayMillis;
+  private long resultTransferDelayMillis;
   private long policyPollDelayMillis;
   private boolean dropsAbandonments;
 
@@ -38,7 +38,7 @@ final class Network {
     HEARTBEAT,
     /** A caller that chooses its request IDs must repeat them inside the deduplication window. */
     CHOSEN_ID_REQUEST,
-    HAND_OVER,
+    RESULT_TRANSFER,
     POLICY_POLL,
     ABANDONMENT,
     OTHER
@@ -63,8 +63,8 @@ final class Network {
     this.sparesHeartbeats = random.nextBoolean();
   }
 
-  void setHandOverDelayMillis(long delayMillis) {
-    handOverDelayMillis = delayMillis;
+  void setResultTransferDelayMillis(long delayMillis) {
+    resultTransferDelayMillis = delayMillis;
   }
 
   void setPolicyPollDelayMillis(long delayMillis) {
@@ -112,7 +112,8 @@ final class Network {
       String source, String destination, Traffic traffic, Runnable onArrival, Runnable onLoss) {
     boolean hasFaults = !(traffic == Traffic.HEARTBEAT && sparesHeartbeats);
     long delayMicros =
-        random.nextInt(100, 1000) + (traffic == Traffic.HAND_OVER ? 1000 * handOverDelayMillis : 0);
+        random.nextInt(100, 1000)
+            + (traffic == Traffic.RESULT_TRANSFER ? 1000 * resultTransferDelayMillis : 0);
     delayMicros += traffic == Traffic.POLICY_POLL ? 1000 * policyPollDelayMillis : 0;
     if (hasFaults && random.drawBoolean(delayFraction)) {
       delayMicros += 1000L * random.drawLogUniform(10, MAX_DELAY_MILLIS);

@@ -35,13 +35,15 @@ record NextAudit(Simulation simulation, String queue, String key) {
     simulation.audit.drainQueues(List.of(queue));
   }
 
-  /** What a retry has delivered must stay hidden, although the completion's hand-over is late. */
-  void verifyLateHandOver() {
+  /**
+   * What a retry has delivered must stay hidden, although the completion's result transfer is late.
+   */
+  void verifyLateResultTransfer() {
     Delivery task = receiveTask();
     enqueueMessage("");
-    simulation.cluster.getNetwork().setHandOverDelayMillis(2_000);
+    simulation.cluster.getNetwork().setResultTransferDelayMillis(2_000);
     Response response = createComplete(task).withTimeoutMillis(400).awaitSuccess();
-    simulation.cluster.getNetwork().setHandOverDelayMillis(0);
+    simulation.cluster.getNetwork().setResultTransferDelayMillis(0);
     verify(
         response.getComplete().getNext().getMessagesCount()
                 + simulation.audit.consumeMessages(queue, 3_000).size()

@@ -18,7 +18,7 @@ import java.util.Map;
 /** Verifies at every commit what lets a queue shrink without losing a message or a message ID. */
 final class PartitionInvariants {
   private final Format format;
-  private final Map<String, Integer> spansByQueue = new HashMap<>();
+  private final Map<String, Integer> indexLimitsByQueue = new HashMap<>();
   private final Table<String, RootId, PartitionState> partitions = HashBasedTable.create();
 
   PartitionInvariants(Format format) {
@@ -29,11 +29,12 @@ final class PartitionInvariants {
     for (Row row : rows) {
       Entry entry = row.getEntry();
       if (entry.hasQueue()) {
-        spansByQueue.put(entry.getQueue().getName(), entry.getQueue().getSpan());
-        partitions.row(entry.getQueue().getName()).forEach(this::verifySpan);
+        indexLimitsByQueue.put(
+            entry.getQueue().getName(), entry.getQueue().getPartitionIndexLimit());
+        partitions.row(entry.getQueue().getName()).forEach(this::verifyIndexLimit);
       } else if (entry.getPartition().getQueue().getVersion() > 0) {
         verifySequence(root, entry.getPartition());
-        verifySpan(root, entry.getPartition());
+        verifyIndexLimit(root, entry.getPartition());
       }
     }
   }
@@ -53,16 +54,16 @@ final class PartitionInvariants {
     }
   }
 
-  private void verifySpan(RootId root, PartitionState state) {
+  private void verifyIndexLimit(RootId root, PartitionState state) {
     QueueEntry queue = state.getQueue();
     int index = QueueRoutes.of(format, queue).getIndexIn(root);
     boolean isOpen =
         !queue.getDeleted()
-            && index < queue.getSpan()
+            && index < queue.getPartitionIndexLimit()
             && queue.getVersion() > state.getClosedVersion();
     verify(
-        !isOpen || index < spansByQueue.getOrDefault(queue.getName(), 0),
-        "The open partition %s of %s is outside the catalog's span",
+        !isOpen || index < indexLimitsByQueue.getOrDefault(queue.getName(), 0),
+        "The open partition %s of %s is outside the catalog's index limit",
         index,
         queue.getName());
   }

@@ -47,8 +47,8 @@ final class PeerConnection implements PeerTransport {
       this.traffic =
           request.hasHeartbeat()
               ? Network.Traffic.HEARTBEAT
-              : request.getForward().getCommand().hasHandOver()
-                  ? Network.Traffic.HAND_OVER
+              : request.getForward().getCommand().hasApplyTaskResult()
+                  ? Network.Traffic.RESULT_TRANSFER
                   : request.getForward().getCommand().hasAwaitKeyPolicies()
                       ? Network.Traffic.POLICY_POLL
                       : request.getForward().getCommand().hasAbandonTask()

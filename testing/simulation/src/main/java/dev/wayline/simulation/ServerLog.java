@@ -40,7 +40,7 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     boolean isExpected =
         cause == null
             ? (FaultInjector.hasFrequentDamage(scheduler) && isCorruptionReport(event))
-                || isFencedWitnessReport(scheduler, event.getFormattedMessage())
+                || isFencedRollbackMarkerReport(scheduler, event.getFormattedMessage())
                 || RollbackRun.isExpectedAlarm(scheduler, event.getMessage())
             : cause instanceof TaskFaults.InjectedException;
     if (event.getLevel().equals(Level.ERROR) && !isExpected) {
@@ -53,7 +53,7 @@ final class ServerLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     }
   }
 
-  private static boolean isFencedWitnessReport(VirtualScheduler scheduler, String message) {
+  private static boolean isFencedRollbackMarkerReport(VirtualScheduler scheduler, String message) {
     ServerProcess fenced = scheduler.getFencedProcess();
     return fenced != null
         && fenced.getLoops().stream().anyMatch(fenced::isRunning)

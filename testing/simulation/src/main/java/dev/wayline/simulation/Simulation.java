@@ -105,10 +105,11 @@ final class Simulation {
     KeyOperator keyOperator = new KeyOperator(this, workload);
     keyOperator.start();
     workload.start();
-    // A hand-over that is later than its completion's reply makes a partition refuse its `next`.
+    // A result transfer that is later than its completion's reply makes a partition refuse its
+    // `next`.
     cluster
         .getNetwork()
-        .setHandOverDelayMillis(random.drawBoolean(0.25) ? random.nextInt(800, 2_000) : 0);
+        .setResultTransferDelayMillis(random.drawBoolean(0.25) ? random.nextInt(800, 2_000) : 0);
     long upgradeMillis = isUpgrade ? RollingUpgrade.startUpgrades(scheduler, cluster) : 0;
     // A few runs outlast the deduplication window, so that request records expire under load.
     faults.runWithFaults(
@@ -125,7 +126,7 @@ final class Simulation {
               counter.name().endsWith("BYTES") ? 0 : (int) cluster.sumCounter(counter));
     }
     workload.stop();
-    cluster.getNetwork().setHandOverDelayMillis(0);
+    cluster.getNetwork().setResultTransferDelayMillis(0);
     faults.runUntilRecovered();
     verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
 
@@ -171,7 +172,7 @@ final class Simulation {
     audit.awaitWakeUp(queues.getFirst(), keys.getFirst());
     NextAudit nextAudit = new NextAudit(this, queues.getFirst(), keys.getFirst());
     nextAudit.verifyRefusedCompletion();
-    nextAudit.verifyLateHandOver();
+    nextAudit.verifyLateResultTransfer();
     // A purge of a workload queue would let the checker excuse its lost messages.
     audit.verifyPurgeEndsWatch("purged", keys.getFirst());
     clients.checkFinalHistory();

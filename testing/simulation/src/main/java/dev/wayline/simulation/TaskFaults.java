@@ -60,6 +60,6 @@ final class TaskFaults {
                     .map(frame -> frame.getDeclaringClass().getPackageName())
                     .dropWhile(name -> name.endsWith(".simulation") || name.endsWith(".runtime"))
                     .limit(1)
-                    .anyMatch(RULE_PACKAGES::contains));
+                    .anyMatch(name -> RULE_PACKAGES.stream().anyMatch(name::startsWith)));
   }
 }

@@ -48,7 +48,8 @@ final class TraceFormat {
     try {
       return String.valueOf(supplier.get()).replaceAll("\\s+", " ");
     } catch (IllegalArgumentException e) {
-      // UnindexedWriterFence stores an unreadable witness, and tracing must not change the run.
+      // UnindexedWriterFence stores an unreadable rollback marker, and tracing must not change the
+      // run.
       return e.toString();
     }
   }

@@ -277,7 +277,7 @@ final class BackupSourceTest {
     return scripted.clients.createCall(request).awaitSuccess().getGetLease().getRemainingMs();
   }
 
-  /** Kills the servers afterwards, and returns the key's root and the witnesses. */
+  /** Kills the servers afterwards, and returns the key's root and the rollback markers. */
   private static Map<String, ByteString> releaseKey(ScriptedCluster scripted, long token) {
     scripted.createRelease("key", token).awaitSuccess();
     scripted.scheduler.runForMillis(ServerFence.EFFECT_MILLIS);

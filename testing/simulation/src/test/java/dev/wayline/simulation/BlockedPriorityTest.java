@@ -266,7 +266,7 @@ final class BlockedPriorityTest {
   }
 
   @Test
-  void wokenTasksFollowAHigherPriorityOnAFullServer() {
+  void unblockedTasksFollowAHigherPriorityOnAFullServer() {
     ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
     // The limit keeps the backlog in one partition.
     script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));

@@ -20,7 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A retried message leaves its lane unread, so its damage shows only while a reply is built. */
+/**
+ * A retried message leaves its subqueue unread, so its damage shows only while a reply is built.
+ */
 final class DamagedMessageTest {
   private static final int MESSAGE_COUNT = 4;
 

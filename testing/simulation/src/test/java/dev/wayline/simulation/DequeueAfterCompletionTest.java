@@ -16,22 +16,22 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * A dequeue without a wait follows a completion whose hand-over has not reached the partition. It
- * delivers, or has {@code has_withheld_messages}.
+ * A dequeue without a wait follows a completion whose result transfer has not reached the
+ * partition. It delivers, or has {@code has_withheld_messages}.
  */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class DequeueAfterCompletionTest {
-  private static final int HAND_OVER_DELAY_MILLIS = 3_000;
+  private static final int RESULT_TRANSFER_DELAY_MILLIS = 3_000;
 
-  /** Only a key on another server than the partition's has a delayed hand-over. */
+  /** Only a key on another server than the partition's has a delayed result transfer. */
   private static final int KEY_COUNT = 8;
 
   private final ScriptedCluster script;
 
   DequeueAfterCompletionTest(Layout layout) {
     script = new ScriptedCluster(layout);
-    script.cluster.getNetwork().setHandOverDelayMillis(HAND_OVER_DELAY_MILLIS);
+    script.cluster.getNetwork().setResultTransferDelayMillis(RESULT_TRANSFER_DELAY_MILLIS);
   }
 
   @Test
@@ -83,7 +83,7 @@ final class DequeueAfterCompletionTest {
       script
           .createAck(QUEUE, second.isEmpty() ? script.dequeueMessages(newDequeue(QUEUE)) : second)
           .awaitSuccess();
-      script.scheduler.runForMillis(2 * HAND_OVER_DELAY_MILLIS);
+      script.scheduler.runForMillis(2 * RESULT_TRANSFER_DELAY_MILLIS);
     }
     return deliveryCounts;
   }

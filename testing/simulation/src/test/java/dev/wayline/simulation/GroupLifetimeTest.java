@@ -66,7 +66,7 @@ final class GroupLifetimeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void groupThatIsCreatedAgainAfterARecoveryWaitsForItsMessages(boolean isHomeLost) {
+  void groupThatIsCreatedAgainAfterARecoveryWaitsForItsMessages(boolean isGroupRootLost) {
     sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
     enqueueMessage(GROUP);
     script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
@@ -74,15 +74,18 @@ final class GroupLifetimeTest {
     script.scheduler.runForMillis(2_000);
     script.cluster.killAllServers();
     script.scheduler.runForMillis(5_000);
-    if (isHomeLost) {
-      String homeName =
-          ObjectNames.getRootName(GroupIds.getHome(script.cluster.getFormat(), GROUP));
+    if (isGroupRootLost) {
+      String groupRootName =
+          ObjectNames.getRootName(GroupIds.getGroupRoot(script.cluster.getFormat(), GROUP));
       script.cluster.getBucket().disableChecks();
       script
           .cluster
           .getStore()
           .submitRequest(
-              "operator", new StoreRequest.Delete(List.of(homeName)), script.scheduler, _ -> {});
+              "operator",
+              new StoreRequest.Delete(List.of(groupRootName)),
+              script.scheduler,
+              _ -> {});
     }
     RecoveryRun recovery = new RecoveryRun(script.simulation);
     recovery.recoverBucket(RollbackRun.HEALTHY);
@@ -97,11 +100,11 @@ final class GroupLifetimeTest {
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(2);
     assertThat(status.getState()).isEqualTo("closed");
     assertThat(status.getPendingCount()).isEqualTo(2);
-    assertThat(status.getDoneCount()).isEqualTo(isHomeLost ? 0 : 1);
+    assertThat(status.getDoneCount()).isEqualTo(isGroupRootLost ? 0 : 1);
     script.startConsumer();
     script.scheduler.runForMillis(5_000);
     assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup().getState())
-        .isEqualTo(isHomeLost ? "finished" : "failed");
+        .isEqualTo(isGroupRootLost ? "finished" : "failed");
   }
 
   @ParameterizedTest

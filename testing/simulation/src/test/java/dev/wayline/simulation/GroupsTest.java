@@ -247,12 +247,12 @@ final class GroupsTest {
   @Test
   void closeIsAnsweredOnlyOnceTheMembersHaveCommittedIt() {
     enqueueTasks(GROUP, 1);
-    RootId home = GroupIds.getHome(script.cluster.getFormat(), GROUP);
+    RootId groupRoot = GroupIds.getGroupRoot(script.cluster.getFormat(), GROUP);
     script.cluster.setStoreRequestFilter(
         (_, request) ->
             request.names().stream()
                 .map(ObjectNames::parseRootName)
-                .allMatch(root -> root == null || root.equals(home)));
+                .allMatch(root -> root == null || root.equals(groupRoot)));
     List<Response> responses = new ArrayList<>();
     script.clients.createCall(CloseGroupRequest.newBuilder().setGroup(GROUP)).start(responses::add);
     script.scheduler.runForMillis(1_000);

@@ -143,7 +143,7 @@ final class HotLeaseTest {
     store.setProfile(Profile.INSTANT);
     StoreCounters before = store.getCounters();
     long startMillis = scheduler.getMillis();
-    long startWitnessWriteCount = simulation.cluster.getWitnessWriteCount();
+    long startRollbackMarkerWriteCount = simulation.cluster.getRollbackMarkerWriteCount();
     int handOffCount = 2_000;
     for (long token = firstToken; token < firstToken + handOffCount; ) {
       startAcquire("next", LONG_WAIT_MILLIS);
@@ -153,11 +153,12 @@ final class HotLeaseTest {
     }
 
     StoreCounters after = store.getCounters();
-    long witnessWriteCount = simulation.cluster.getWitnessWriteCount() - startWitnessWriteCount;
+    long rollbackMarkerWriteCount =
+        simulation.cluster.getRollbackMarkerWriteCount() - startRollbackMarkerWriteCount;
     // A fifth of the simulated calls omit first_attempt, and then need a write before they wait.
-    assertThat(after.writes() - before.writes() - witnessWriteCount)
+    assertThat(after.writes() - before.writes() - rollbackMarkerWriteCount)
         .isLessThan(handOffCount * 13 / 10);
-    assertThat(witnessWriteCount).isLessThan((scheduler.getMillis() - startMillis) / 900);
+    assertThat(rollbackMarkerWriteCount).isLessThan((scheduler.getMillis() - startMillis) / 900);
     assertThat((after.writtenBytes() - before.writtenBytes()) / handOffCount).isLessThan(8 << 10);
   }
 

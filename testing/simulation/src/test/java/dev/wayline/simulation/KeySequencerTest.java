@@ -35,7 +35,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Ordered queues from feature level 3, where only each key's first task is in the ordinary lanes.
+ * Ordered queues from feature level 3, where only each key's first task is in the ordinary
+ * subqueues.
  */
 @ParameterizedClass
 @EnumSource(Layout.class)

@@ -53,7 +53,7 @@ final class KnownCapacityIssuesTest {
   }
 
   @Test
-  void witnessesOfTerminatedServersAreDeleted() {
+  void rollbackMarkersOfTerminatedServersAreDeleted() {
     for (int index = 0; index < 3; index++) {
       script.cluster.killAllServers();
       script.cluster.startAllServers();
@@ -62,11 +62,11 @@ final class KnownCapacityIssuesTest {
     }
     script.scheduler.runForMillis(3L * script.cluster.getScenario().cleanupIntervalMillis());
 
-    long witnessCount =
+    long rollbackMarkerCount =
         script.cluster.getStore().listObjects("").stream()
             .filter(object -> object.name().contains("/witness/"))
             .count();
-    expectFailure(() -> assertThat(witnessCount).isLessThanOrEqualTo(3));
+    expectFailure(() -> assertThat(rollbackMarkerCount).isLessThanOrEqualTo(3));
   }
 
   private void startRenewal(String key) {

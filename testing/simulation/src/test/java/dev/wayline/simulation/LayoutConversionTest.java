@@ -33,7 +33,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
-import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.queue.partition.Receipts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,7 @@ final class LayoutConversionTest {
           ByteString consumed = data.substring(0, data.size() / bodies.size());
           return run.toBuilder()
               .setPayload(Payloads.createInline(consumed.concat(data)))
-              .setRun(run.getRun().toBuilder().setOffset(consumed.size()))
+              .setEnqueuedBatch(run.getEnqueuedBatch().toBuilder().setOffset(consumed.size()))
               .build();
         });
 
@@ -244,7 +244,7 @@ final class LayoutConversionTest {
           for (int index = 0; index < tree.getRowsCount(); index++) {
             ByteString row = tree.getRows(index);
             Entry entry = decodeEntry(row);
-            if (entry.hasRun()) {
+            if (entry.hasEnqueuedBatch()) {
               runCount.incrementAndGet();
               tree.setRows(
                   index,

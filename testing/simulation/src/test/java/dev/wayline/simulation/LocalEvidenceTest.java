@@ -81,8 +81,8 @@ final class LocalEvidenceTest {
     long snapshotMicros = scheduler.getMicros();
     acquireNewKey();
     rollBack(snapshotMicros);
-    String witnessName = cluster.getStore().listObjects("0/witness/").getFirst().name();
-    cluster.setStoreRequestFilter((_, request) -> !request.names().contains(witnessName));
+    String rollbackMarkerName = cluster.getStore().listObjects("0/witness/").getFirst().name();
+    cluster.setStoreRequestFilter((_, request) -> !request.names().contains(rollbackMarkerName));
     cluster.startAllServers();
     assertThat(scheduler.runUntil(this::isReady, 120_000)).isTrue();
 
@@ -157,7 +157,7 @@ final class LocalEvidenceTest {
     assertThat(restartAndAwaitReady()).isTrue();
   }
 
-  /** The longer lag shows the witness as missing. */
+  /** The longer lag shows the rollback marker as missing. */
   @ParameterizedTest
   @ValueSource(ints = {8_000, 30_000})
   void staleReadsRaiseNoAlarm(int lagMillis) {

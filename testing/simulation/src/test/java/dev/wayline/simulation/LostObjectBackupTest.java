@@ -17,13 +17,13 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.backup.ReferenceCheck;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Format;
-import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -194,7 +194,7 @@ final class LostObjectBackupTest {
 
   /** Returns only the warnings about lost objects. */
   private static List<String> backUpAndListWarnings(StoppedBucket stopped) {
-    Logger logger = (Logger) LoggerFactory.getLogger("dev.wayline.store.backup.LostData");
+    Logger logger = (Logger) LoggerFactory.getLogger("dev.wayline.backup.LostData");
     ListAppender<ILoggingEvent> appender = new ListAppender<>();
     appender.start();
     logger.addAppender(appender);

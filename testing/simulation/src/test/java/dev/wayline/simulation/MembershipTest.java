@@ -48,12 +48,12 @@ final class MembershipTest {
 
     injectFault(fault, List.of(first), 3_000);
 
-    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsExactly(0, 8, 8);
+    assertThat(heartbeats.values()).extracting(Heartbeat::getWeight).containsExactly(0, 8, 8);
     assertThat(first.getNode().getShedFraction()).isEqualTo(1);
     assertThat(first.getNode().isReady()).isFalse();
     List<Long> viewNumbers = listViewNumbers();
     injectFault(fault, List.of(first), 60_000);
-    assertThat(heartbeats.get(FIRST_ADDRESS).getShare()).isZero();
+    assertThat(heartbeats.get(FIRST_ADDRESS).getWeight()).isZero();
     if (fault != Fault.FLAPPING) {
       assertThat(listViewNumbers()).isEqualTo(viewNumbers);
     }
@@ -125,7 +125,7 @@ final class MembershipTest {
     startCluster(3);
     storeDelayMillis = 250;
     readLeases(15_000);
-    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsExactly(0, 8, 8);
+    assertThat(heartbeats.values()).extracting(Heartbeat::getWeight).containsExactly(0, 8, 8);
 
     List<Long> viewNumbers = listViewNumbers();
     readLeases(60_000);
@@ -189,7 +189,7 @@ final class MembershipTest {
       injectFault(Fault.SLOW, processes, 2_000);
     }
 
-    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsOnly(FULL_SHARE);
+    assertThat(heartbeats.values()).extracting(Heartbeat::getWeight).containsOnly(FULL_SHARE);
   }
 
   @Test
@@ -200,7 +200,7 @@ final class MembershipTest {
     simulation.scheduler.runForMillis(1_000);
 
     assertThat(heartbeats.values())
-        .filteredOn(heartbeat -> heartbeat.getShare() == 0)
+        .filteredOn(heartbeat -> heartbeat.getWeight() == 0)
         .hasSizeLessThan(2);
   }
 
@@ -226,7 +226,7 @@ final class MembershipTest {
     List<Integer> shares = new ArrayList<>();
     for (int second = 0; second < 25; second++) {
       simulation.scheduler.runForMillis(1_000);
-      shares.add(heartbeats.get(FIRST_ADDRESS).getShare());
+      shares.add(heartbeats.get(FIRST_ADDRESS).getWeight());
     }
     assertThat(shares).isSorted().contains(0, 1, 2, 3, 4, 5, 6, 7, FULL_SHARE);
   }
@@ -276,7 +276,7 @@ final class MembershipTest {
                 resources.stream().map(loop -> watchCalls(config.address(), loop)).toList()));
     simulation.cluster.startAllServers();
     simulation.scheduler.runForMillis(25_000);
-    assertThat(heartbeats.values()).extracting(Heartbeat::getShare).containsOnly(FULL_SHARE);
+    assertThat(heartbeats.values()).extracting(Heartbeat::getWeight).containsOnly(FULL_SHARE);
     assertThat(heartbeats.values().stream().map(Heartbeat::getTableVersion).distinct()).hasSize(1);
   }
 

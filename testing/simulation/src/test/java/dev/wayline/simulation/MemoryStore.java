@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore;
-import dev.wayline.store.FutureStore;
+import dev.wayline.transport.FutureStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

@@ -176,7 +176,7 @@ final class MessageListingTest {
   }
 
   @Test
-  void interruptedScanFindsATaskThatHasEnteredALaneBehindIt() {
+  void interruptedScanFindsATaskThatHasEnteredASubqueueBehindIt() {
     String taskId = enqueueMessages(List.of(script.createMessage("running"))).getFirst();
     Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
     // This keeps all rows in one partition. A part of them could be cached, and its scan would end.

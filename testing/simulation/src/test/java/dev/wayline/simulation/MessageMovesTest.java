@@ -94,7 +94,7 @@ final class MessageMovesTest {
     assertThat(lookup.getFailure().getCode()).isEqualTo(FailureCode.NOT_FOUND);
   }
 
-  /** Returns when the first messages have left their lane. */
+  /** Returns when the first messages have left their subqueue. */
   private void startGrowth() {
     var settings =
         QueueSettings.newBuilder().setPartitions(partitionCount).setMaxMessagesPerItem(4);

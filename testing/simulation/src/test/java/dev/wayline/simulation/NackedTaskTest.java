@@ -23,9 +23,9 @@ final class NackedTaskTest {
   @EnumSource
   void purgeRemovesATaskWhoseKeyHasNotHandedItsNackOver(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
-    script.cluster.getNetwork().setHandOverDelayMillis(2_000);
+    script.cluster.getNetwork().setResultTransferDelayMillis(2_000);
 
-    // Only a key on another server than the partition's has a delayed hand-over.
+    // Only a key on another server than the partition's has a delayed result transfer.
     for (int index = 0; index < 6; index++) {
       script.enqueueMessage("key" + index);
       Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
@@ -42,7 +42,7 @@ final class NackedTaskTest {
   @EnumSource
   void purgeRemovesATaskWhoseLeaseWasEndedByItsToken(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
-    script.cluster.getNetwork().setHandOverDelayMillis(2_000);
+    script.cluster.getNetwork().setResultTransferDelayMillis(2_000);
 
     for (int index = 0; index < 24; index++) {
       script.enqueueMessage("key" + index);
@@ -75,7 +75,7 @@ final class NackedTaskTest {
   void redriveFindsATaskWhoseLastAttemptWasJustNacked(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
     script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
-    script.cluster.getNetwork().setHandOverDelayMillis(2_000);
+    script.cluster.getNetwork().setResultTransferDelayMillis(2_000);
 
     for (int index = 0; index < 6; index++) {
       script.enqueueMessage("key" + index);

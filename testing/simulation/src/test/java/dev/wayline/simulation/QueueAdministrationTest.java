@@ -106,11 +106,11 @@ final class QueueAdministrationTest {
     ClientCall purge = script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
     purge.awaitSuccess();
     // A record ends with its outcome's length and the outcome, which in format 1 has no span.
-    ByteString withSpan =
+    ByteString withIndexLimit =
         ByteString.copyFrom(new byte[] {4})
             .concat(
                 Outcome.newBuilder()
-                    .setSpan(1)
+                    .setPartitionIndexLimit(1)
                     .setOperation(Request.PURGE_QUEUE_FIELD_NUMBER)
                     .build()
                     .toByteString());
@@ -119,8 +119,9 @@ final class QueueAdministrationTest {
         version -> {
           for (RecordLog.Builder log : version.getRecordLogsBuilderList()) {
             log.clearHasPublicFingerprints();
-            if (log.getTail().endsWith(withSpan)) {
-              ByteString start = log.getTail().substring(0, log.getTail().size() - withSpan.size());
+            if (log.getTail().endsWith(withIndexLimit)) {
+              ByteString start =
+                  log.getTail().substring(0, log.getTail().size() - withIndexLimit.size());
               changedLogs.add(log.setTail(start.concat(ByteString.copyFrom(new byte[] {0}))));
             }
           }

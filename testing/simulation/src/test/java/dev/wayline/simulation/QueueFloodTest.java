@@ -35,7 +35,7 @@ final class QueueFloodTest {
 
   private final ScriptedCluster script;
 
-  /** Only {@code totalWriteCount} includes the witness writes. */
+  /** Only {@code totalWriteCount} includes the rollback marker writes. */
   private record IdleCost(Map<Counter, Long> counts, long totalWriteCount) {}
 
   QueueFloodTest(Layout layout) {
@@ -155,10 +155,12 @@ final class QueueFloodTest {
         script.cluster.sumCounter(Counter.STORE_WRITES) - startWriteCount);
   }
 
-  /** Omits the witness writes, whose number depends on how the commits are spread over time. */
+  /**
+   * Omits the rollback marker writes, whose number depends on how the commits are spread over time.
+   */
   private long sumCounter(Counter counter) {
     return script.cluster.sumCounter(counter)
-        - (counter == Counter.STORE_WRITES ? script.cluster.getWitnessWriteCount() : 0);
+        - (counter == Counter.STORE_WRITES ? script.cluster.getRollbackMarkerWriteCount() : 0);
   }
 
   private void startFlood() {

@@ -70,7 +70,7 @@ final class QueueStatisticsTest {
   }
 
   @Test
-  void batchThatLeavesTheDelayedLaneIsSubtractedWhole() {
+  void batchThatLeavesTheDelayedSubqueueIsSubtractedWhole() {
     List<NewMessage> messages =
         IntStream.rangeClosed(0, 10)
             .mapToObj(

@@ -16,7 +16,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Receipt;
-import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.queue.partition.Receipts;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;

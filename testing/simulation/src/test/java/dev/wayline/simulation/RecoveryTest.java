@@ -10,7 +10,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Receipt;
-import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.queue.partition.Receipts;
 import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.simulator.model.Faults;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,11 +3,11 @@ package dev.wayline.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wayline.backup.ReferenceCheck;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Format;
-import dev.wayline.store.backup.ReferenceCheck;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

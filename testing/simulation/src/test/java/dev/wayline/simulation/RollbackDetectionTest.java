@@ -126,10 +126,10 @@ final class RollbackDetectionTest {
 
   /** A deletion waits for its check in the same way. */
   @Test
-  void staleWitnessReadAfterAnOutageReleasesNoHeldCommit() {
+  void staleRollbackMarkerReadAfterAnOutageReleasesNoHeldCommit() {
     long backupMicros = scheduler.getMicros();
     runLoad(3_000);
-    cluster.setStoreRequestFilter((_, request) -> !isWitnessRequest(request));
+    cluster.setStoreRequestFilter((_, request) -> !isRollbackMarkerRequest(request));
     List<Response> responses = new ArrayList<>();
     var renew = RenewRequest.newBuilder().setKey(KEY).setToken(firstToken);
     sendRequest(Request.newBuilder().setRenew(renew), responses::add);
@@ -140,7 +140,8 @@ final class RollbackDetectionTest {
 
     rollBack(backupMicros);
     store.setFaults(RollbackRun.HEALTHY.withFixedReadLag(1_000));
-    cluster.setStoreRequestFilter((_, request) -> !isWitnessRequest(request) || !request.isWrite());
+    cluster.setStoreRequestFilter(
+        (_, request) -> !isRollbackMarkerRequest(request) || !request.isWrite());
     scheduler.runForMillis(1_000);
     cluster.setStoreRequestFilter((_, _) -> true);
     scheduler.runUntil(() -> !responses.isEmpty(), 60_000);
@@ -251,7 +252,9 @@ final class RollbackDetectionTest {
     assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isEqualTo(3);
   }
 
-  /** Each check is then a write, so no read shows the newest tag of a busy peer's witness. */
+  /**
+   * Each check is then a write, so no read shows the newest tag of a busy peer's rollback marker.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1_000, 5_000})
   void rootThatAloneWentBackStopsEveryServerWhileReadsLag(int lagMillis) {
@@ -313,7 +316,9 @@ final class RollbackDetectionTest {
     assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isOne();
   }
 
-  /** Each server's fence succeeds only once the others have stopped writing their witnesses. */
+  /**
+   * Each server's fence succeeds only once the others have stopped writing their rollback markers.
+   */
   @Test
   void rootsOfSeveralServersThatWentBackStopThemAllWhileReadsLag() {
     cluster.startServer("s1:1");
@@ -399,7 +404,7 @@ final class RollbackDetectionTest {
     assertThat(awaitResponse(createAcquire()).getAcquire().getToken()).isGreaterThan(lostToken);
   }
 
-  private static boolean isWitnessRequest(StoreRequest request) {
+  private static boolean isRollbackMarkerRequest(StoreRequest request) {
     return request.names().getFirst().contains("/witness/");
   }
 

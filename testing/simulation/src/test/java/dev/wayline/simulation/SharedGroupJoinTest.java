@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A partition's question to a group's home is still unanswered when the group is created. */
+/** A partition's question to a group's root is still unanswered when the group is created. */
 final class SharedGroupJoinTest {
   @ParameterizedTest
   @EnumSource
@@ -21,7 +21,7 @@ final class SharedGroupJoinTest {
     List<String> addresses = script.cluster.getScenario().getAddresses();
     List<List<String>> pairs = Lists.cartesianProduct(addresses, addresses);
 
-    // Some trials delay the link from the home's owner to the partition's.
+    // Some trials delay the link from the group root's owner to the partition's.
     for (int index = 0; index < 10 * pairs.size(); index++) {
       List<String> pair = pairs.get(index % pairs.size());
       Request.Builder create = Request.newBuilder();

@@ -80,7 +80,7 @@ final class StaleProbeTest {
     Delivery task = receiveTaskInPartition();
     // A plain message does not watch the key, so no periodic read refreshes the stale copy.
     ByteString body = script.enqueueMessage("");
-    // A committed hand-over would make the first server load the partition again.
+    // A committed result transfer would make the first server load the partition again.
     script.cluster.setStoreRequestFilter(
         (writer, request) ->
             !(writer.getAddress().equals(addresses.getLast())

@@ -1,14 +1,14 @@
 package dev.wayline.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.backup.BucketBackup;
+import dev.wayline.backup.BucketRestore;
+import dev.wayline.backup.Progress;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.proto.Format;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.SimulatedStore;
-import dev.wayline.store.backup.BucketBackup;
-import dev.wayline.store.backup.BucketRestore;
-import dev.wayline.store.backup.Progress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;

@@ -55,7 +55,7 @@ final class TaskCrashTest {
     while (new Run(testCase, writeIndex).runAndReportCrash()) {
       writeIndex++;
     }
-    // At least: enqueue, acquire, claim, complete, hand-over and two relays.
+    // At least: enqueue, acquire, claim, complete, result transfer and two relays.
     assertThat(writeIndex).isGreaterThanOrEqualTo(7);
   }
 

@@ -22,7 +22,7 @@ final class ThrottledPrefixTest {
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
 
-  /** Prefix 0 also has the witness objects. */
+  /** Prefix 0 also has the rollback marker objects. */
   @ParameterizedTest
   @ValueSource(strings = {"0/", "7/"})
   void keysOfOtherPrefixesKeepTheirLatency(String prefix) {
@@ -30,7 +30,7 @@ final class ThrottledPrefixTest {
   }
 
   @Test
-  void throttledReadsOfTheWitnessesStopNoOtherPrefix() {
+  void throttledReadsOfTheRollbackMarkersStopNoOtherPrefix() {
     double tailMillis = measureTailMillis("0/", 60);
     KnownIssue.expectFailure(() -> assertThat(tailMillis).isLessThan(400));
   }

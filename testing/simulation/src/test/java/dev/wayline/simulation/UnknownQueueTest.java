@@ -9,7 +9,7 @@ import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Receipt;
-import dev.wayline.core.queue.Receipts;
+import dev.wayline.core.queue.partition.Receipts;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

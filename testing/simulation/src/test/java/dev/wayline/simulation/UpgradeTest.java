@@ -98,7 +98,8 @@ final class UpgradeTest {
                 assertThat(
                         cluster
                             .getStore()
-                            .readObject(ObjectNames.getWitnessName(0, member.getProcessId())))
+                            .readObject(
+                                ObjectNames.getRollbackMarkerName(0, member.getProcessId())))
                     .asString()
                     .isEqualTo("fenced"));
   }

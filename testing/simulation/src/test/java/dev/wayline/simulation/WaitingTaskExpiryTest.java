@@ -86,7 +86,7 @@ final class WaitingTaskExpiryTest {
     keys.writeState("k/idle", 100);
     scripted.enqueueMessage(findKeyInAnotherRoot());
     Delivery task = dequeueTask();
-    cluster.getNetwork().setHandOverDelayMillis(10 * RETENTION_MILLIS);
+    cluster.getNetwork().setResultTransferDelayMillis(10 * RETENTION_MILLIS);
     completeTask(task, "k/next");
 
     scripted.scheduler.runForMillis(4 * RETENTION_MILLIS);

@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Completions with follow-ups to so many queues that a full server limits their hand-overs. */
+/**
+ * Completions with follow-ups to so many queues that a full server limits their result transfers.
+ */
 final class WideCompletionTest {
   private static final int TASK_COUNT = 20;
 

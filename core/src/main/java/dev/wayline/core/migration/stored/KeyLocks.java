@@ -65,7 +65,7 @@ public final class KeyLocks {
     memory.addBytes(estimateMemoryBytes(task));
   }
 
-  /** Returns whether {@code message} must keep its key locked while it is in a lane. */
+  /** Returns whether {@code message} must keep its key locked while it is in a subqueue. */
   public boolean needsLock(Entry message) {
     return isOrdered.getAsBoolean()
         && !message.getMessage().getKey().isEmpty()
@@ -73,14 +73,14 @@ public final class KeyLocks {
         && !message.getMessage().getSkipsKeyLock();
   }
 
-  /** A task that leaves a lane without a lock is from before the setting, and has no order. */
+  /** A task that leaves a subqueue without a lock is from before the setting, and has no order. */
   public Entry exemptIfUnordered(Entry task) {
     return needsLock(task) && !hasLock(task)
         ? task.toBuilder().setMessage(task.getMessage().toBuilder().setSkipsKeyLock(true)).build()
         : task;
   }
 
-  /** Stores the lock of a task that enters a lane, if it needs one. */
+  /** Stores the lock of a task that enters a subqueue, if it needs one. */
   public void storeLock(Entry task) {
     if (!needsLock(task) || tasksByKey.containsKey(task.getMessage().getKey())) {
       return;
@@ -100,7 +100,9 @@ public final class KeyLocks {
     return lock != null && lock.getMessage().getSequence() == task.getMessage().getSequence();
   }
 
-  /** Removes the stored lock of a task that has left its lane, and returns false if it had none. */
+  /**
+   * Removes the stored lock of a task that has left its subqueue, and returns false if it had none.
+   */
   public boolean tryRemoveLock(Entry task) {
     if (!hasLock(task)) {
       return false;
@@ -111,7 +113,7 @@ public final class KeyLocks {
     return true;
   }
 
-  /** Lets the next task of the key proceed, after {@code entry} was deleted from its lane. */
+  /** Lets the next task of the key proceed, after {@code entry} was deleted from its subqueue. */
   public void releaseLock(Entry entry) {
     if (tryRemoveLock(entry)) {
       unlockKey.accept(entry);

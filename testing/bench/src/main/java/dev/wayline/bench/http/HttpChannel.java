@@ -158,7 +158,8 @@ public final class HttpChannel extends ManagedChannel {
       }
       // The Java library refreshes its cluster time beside a call, which needs a second HTTP
       // socket.
-      // The Python library does so before the call, on the same socket. See journal/fleet-http.md.
+      // The Python library does so before the call, on the same socket. See
+      // journal/measurements/fleet-http.md.
       for (Request request : batch.getRequestsList()) {
         if (request.hasGetClusterTime()) {
           timeRequest = sendRequest(request);

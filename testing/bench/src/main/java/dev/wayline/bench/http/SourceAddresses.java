@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the sockets to a local server different source addresses, as a fleet of machines has. From
- * one address, Linux needs milliseconds to find a free port. See journal/fleet-http.md.
+ * one address, Linux needs milliseconds to find a free port. See
+ * journal/measurements/fleet-http.md.
  */
 final class SourceAddresses {
   /** Other systems assign only 127.0.0.1 to the loopback interface. */

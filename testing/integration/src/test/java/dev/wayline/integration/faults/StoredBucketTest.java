@@ -108,7 +108,7 @@ class StoredBucketTest extends ClusterFixture {
         .contains("kind: FORMAT", "kind: ROOT", "kind: SEGMENT", "kind: CHUNK")
         .contains("resident {", "paged {", "segments {", "usage {", "record_logs {", "parts {")
         .contains("lease {", "blob {", "staged_values {", "task_result {")
-        .contains("run {", "outgoing {", "status: IN_FLIGHT", "status: DEAD");
+        .contains("enqueued_batch {", "outgoing {", "status: IN_FLIGHT", "status: DEAD");
     assertThat(lines.contains("kind: ITEM")).isEqualTo(layout == Layout.OBJECTS);
   }
 }

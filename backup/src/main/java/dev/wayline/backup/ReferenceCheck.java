@@ -1,0 +1,174 @@
+package dev.wayline.backup;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.ListedObject;
+import dev.wayline.core.proto.BackupPart;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.table.RootCodec;
+import dev.wayline.transport.FutureStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+
+/**
+ * Finds what the roots of a stopped bucket reference, and the store has lost. A server takes a 404
+ * for stale and waits for ever, so each lost object is replaced with a placeholder, which reads as
+ * damaged. Creating it also proves the loss.
+ */
+public final class ReferenceCheck {
+  private static final int CONCURRENCY = 8;
+
+  /** More indicate an outage, in which each further object would cost a retry timeout. */
+  private static final int MAX_SKIPPED_OBJECT_COUNT = 16;
+
+  private static final List<String> ROOT_PREFIXES =
+      Stream.of("catalog/", "index/", "shard/", "queue/", "key/")
+          .flatMap(directory -> Transfer.listPrefixes(directory).stream())
+          .toList();
+
+  private final BlockingStore store;
+  private final CatalogRepair catalogRepair;
+  private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
+  private final Set<String> skippedNames = new ConcurrentSkipListSet<>();
+
+  public ReferenceCheck(FutureStore store, Format format) {
+    this.store = new BlockingStore(store);
+    this.catalogRepair = new CatalogRepair(this.store, format);
+  }
+
+  /**
+   * Changes no root but the catalog: see {@link CatalogRepair}.
+   *
+   * @throws BackupException with the names of the roots that have lost segments or request records
+   */
+  public void checkRoots() {
+    awaitListings();
+    checkListedRoots();
+    throwIfRootsAreUnusable();
+  }
+
+  /**
+   * As {@link #checkRoots}, but returns false if requests keep failing or listings do not catch up.
+   */
+  public boolean tryCheckRoots() {
+    try {
+      if (!store.canListObjects(ROOT_PREFIXES.getFirst())) {
+        return false;
+      }
+      awaitListings();
+      checkListedRoots();
+    } catch (BackupException e) {
+      throwIfRootsAreUnusable();
+      return false;
+    }
+    throwIfRootsAreUnusable();
+    return true;
+  }
+
+  /** Returns the objects that were not checked, because their requests kept failing. */
+  public List<String> listSkippedNames() {
+    return List.copyOf(skippedNames);
+  }
+
+  private void awaitListings() {
+    String markerName = "marker-" + UUID.randomUUID();
+    Parallel.runAll(
+        ROOT_PREFIXES, ROOT_PREFIXES.size(), prefix -> awaitMarker(prefix + markerName));
+  }
+
+  private void checkListedRoots() {
+    Parallel.runAll(
+        ROOT_PREFIXES,
+        CONCURRENCY,
+        prefix ->
+            store.listObjects(prefix, page -> Parallel.runAll(page, CONCURRENCY, this::checkRoot)));
+    if (unusableRootNames.isEmpty()) {
+      try {
+        catalogRepair.repairCatalog();
+      } catch (BackupException e) {
+        handleFailure(CatalogRepair.CATALOG_NAME, e);
+      }
+    }
+  }
+
+  private void throwIfRootsAreUnusable() {
+    if (!unusableRootNames.isEmpty()) {
+      throw new BackupException(
+          "These roots cannot be loaded, because the store has lost their rows. Restore a"
+              + " backup; or delete them, which loses their keys and messages, and repeat this"
+              + " command:\n"
+              + String.join("\n", unusableRootNames));
+    }
+  }
+
+  private void awaitMarker(String name) {
+    var _ = store.createObject(name, RootCodec.EMPTY_ROOT);
+    store.awaitListing(name);
+    store.deleteObjects(List.of(name));
+  }
+
+  private void checkRoot(ListedObject object) {
+    String name = object.name();
+    if (ObjectNames.parseRootName(name) == null) {
+      return;
+    }
+    try {
+      // A stale version references objects that were rightly deleted.
+      ByteString body = store.confirmObject(name, RootCodec.EMPTY_ROOT);
+      StoredRoot root =
+          StoredRoot.decodeRoot(
+              BackupPart.Root.newBuilder().setName(name).setBody(body).build(), store);
+      List<String> structureNames =
+          ObjectInspector.listStructure(root.version()).stream()
+              .filter(Payload::hasObject)
+              .map(payload -> ObjectNames.getDataName(root.id(), payload.getObject()))
+              .distinct()
+              .toList();
+      if (Parallel.mapAll(structureNames, CONCURRENCY, this::markIfLost).contains(true)) {
+        unusableRootNames.add(name);
+      } else {
+        List<String> valueNames =
+            new ArrayList<>(
+                root.listReferences(
+                        entry -> {
+                          if (!root.isFormat1()) {
+                            catalogRepair.recordEntry(root.id(), entry);
+                          }
+                        })
+                    .keySet());
+        valueNames.removeAll(Set.copyOf(structureNames));
+        var _ = Parallel.mapAll(valueNames, CONCURRENCY, this::markIfLost);
+      }
+    } catch (BackupException e) {
+      handleFailure(name, e);
+    }
+  }
+
+  private boolean markIfLost(String name) {
+    try {
+      Found found = store.findObject(name);
+      return Envelope.PLACEHOLDER.equals(
+          found != null ? found.body() : store.createObject(name, Envelope.PLACEHOLDER));
+    } catch (BackupException e) {
+      handleFailure(name, e);
+      return false;
+    }
+  }
+
+  /** Servers report damaged and unreadable objects themselves, so neither prevents a recovery. */
+  private void handleFailure(String name, BackupException exception) {
+    if (exception.isStoreFailure && skippedNames.size() < MAX_SKIPPED_OBJECT_COUNT) {
+      skippedNames.add(name);
+    } else if (!exception.isDamage()) {
+      throw exception;
+    }
+  }
+}

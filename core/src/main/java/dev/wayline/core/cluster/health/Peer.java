@@ -1,0 +1,228 @@
+package dev.wayline.core.cluster.health;
+
+import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.proto.Heartbeat;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server knows of another address. Silence is counted in ticks and not in time, so that a
+ * server that resumes after a pause does not take the others for dead.
+ */
+public final class Peer {
+  private static final int UNREACHABLE_TICK_COUNT = 4;
+  private static final int OVERLOADED_UNREACHABLE_TICK_COUNT = 8;
+  private static final int RESEND_TICK_COUNT = 14;
+  private static final int ABANDONED_TICK_COUNT = 600;
+
+  /** Each refusal makes both servers read the member list, so later attempts are rare. */
+  private static final int PROMPT_REFUSAL_COUNT = 50;
+
+  /** A connection that times out can also fail two calls at once. */
+  private static final int CLOSED_PORT_FAILURE_COUNT = 3;
+
+  private static final int MAX_LISTED_PROCESS_COUNT = 64;
+
+  public final String address;
+
+  /** The newest heartbeat of the process that last answered at this address. */
+  public Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+
+  /** The owners that the peer reaches directly. It is empty if this server reaches the same. */
+  public List<Heartbeat.Owner> reportedOwners = List.of();
+
+  /** The process that a heartbeat or the member list last showed at this address, or 0. */
+  public long processId;
+
+  public boolean isReportReadPending;
+  public long reportExpiryMillis = Long.MIN_VALUE;
+  public long roundTripMillis;
+  public long lastResponseMillis;
+
+  /** When its last heartbeat arrived on the connection that also carries its forwards. */
+  public long lastRequestMillis = Long.MIN_VALUE;
+
+  /** A process that only the member list has shown may have served holders since this time. */
+  public long discoveryStartMillis;
+
+  /** Until when deadlines wait for that process's first heartbeat or report. */
+  public long discoveryEndMillis = Long.MIN_VALUE;
+
+  /** Whether the process preceded this server in the member list, and has not been heard since. */
+  public boolean isUnconfirmed;
+
+  /** When the newest heartbeat that was answered had been sent. */
+  public long answeredRequestMillis = Long.MIN_VALUE;
+
+  /** The sender of the newest request, which may never have answered, and its sequence. */
+  public long callerProcessId;
+
+  public long callerSequence;
+
+  /** The owners whose calls the peer sends through this server. */
+  public List<String> relayedAddresses = List.of();
+
+  /** Like {@link #lastRequestMillis}, but for the servers whose calls the peer relays here. */
+  public long lastRelayedRequestMillis = Long.MIN_VALUE;
+
+  public boolean hasSentHeartbeat;
+  public @Nullable Cancellable pendingCall;
+  private final SequencedMap<Long, Long> listingMillisByProcessId = new LinkedHashMap<>();
+  private int immediateFailureCount;
+  private boolean isReachable;
+  private int silentTickCount;
+  private int unreachableTickCount;
+  private int refusalCount;
+  private long reportProcessId;
+  private long reportMillis;
+  private long ticksSinceReport;
+
+  public Peer(String address) {
+    this.address = address;
+  }
+
+  public boolean isReachable() {
+    return isReachable;
+  }
+
+  public int getUnreachableTickCount() {
+    return unreachableTickCount;
+  }
+
+  /** Returns when the member list first showed {@code listedProcessId} at this address. */
+  public long recordListing(long listedProcessId, long nowMillis) {
+    long listingMillis = listingMillisByProcessId.computeIfAbsent(listedProcessId, _ -> nowMillis);
+    if (listingMillisByProcessId.size() > MAX_LISTED_PROCESS_COUNT) {
+      listingMillisByProcessId.pollFirstEntry();
+    }
+    return listingMillis;
+  }
+
+  /** A refused connection fails immediately, while one to a silent host times out. */
+  public void recordHeartbeatResult(boolean isImmediateFailure) {
+    immediateFailureCount =
+        isImmediateFailure ? Math.min(immediateFailureCount + 1, CLOSED_PORT_FAILURE_COUNT) : 0;
+  }
+
+  /** Returns whether a process that is older than this server may be running here unnoticed. */
+  public boolean isAwaited() {
+    return isUnconfirmed && immediateFailureCount < CLOSED_PORT_FAILURE_COUNT;
+  }
+
+  public boolean isSilentSinceStart() {
+    return isUnconfirmed && hasSentHeartbeat && immediateFailureCount == 0 && mayBeIsolated();
+  }
+
+  /** The silence of an earlier process at this address does not count against a new one. */
+  public void setListedProcess(long listedProcessId) {
+    processId = listedProcessId;
+    ticksSinceReport = 0;
+  }
+
+  /** Returns whether a report follows an earlier one, which proves that the peer is running. */
+  public boolean updateReportTime(long remoteMillis) {
+    boolean isFirst = reportProcessId != processId;
+    if (!isFirst && remoteMillis <= reportMillis) {
+      return false;
+    }
+    reportProcessId = processId;
+    reportMillis = remoteMillis;
+    ticksSinceReport = 0;
+    // The caller has compared it with the report in the last heartbeat.
+    return !isFirst || heartbeat.getProcessId() == processId;
+  }
+
+  /** Returns whether a known process is unreachable, and has not been silent for minutes. */
+  public boolean mayBeIsolated() {
+    // An earlier report could not be told from the last one of a crashed process.
+    return unreachableTickCount >= UNREACHABLE_TICK_COUNT && processId != 0 && !mayBeForgotten();
+  }
+
+  public boolean isOwning() {
+    return isReachable && heartbeat.getOwning();
+  }
+
+  /**
+   * Returns whether a server may be running here, with which this one cannot cooperate yet: the two
+   * have not admitted each other, or its first response is late, as that of a busy server is.
+   */
+  public boolean isHandshakePending() {
+    return refusalCount > 0
+        || (!isReachable && pendingCall != null && silentTickCount < RESEND_TICK_COUNT);
+  }
+
+  /** Routes around a broken link, so that the servers at its ends do not compete for roots. */
+  public Optional<Owner> findRoute(Collection<Peer> relays) {
+    if (isOwning()) {
+      return Optional.of(
+          new Owner(address, address, heartbeat.getWeight(), heartbeat.getLoopCount()));
+    }
+    // Until the others have had time to notice a failure too, their reports are out of date.
+    if (unreachableTickCount <= UNREACHABLE_TICK_COUNT + 1) {
+      return Optional.empty();
+    }
+    for (Peer relay : relays) {
+      for (Heartbeat.Owner owner : relay.reportedOwners) {
+        if (relay.isReachable && owner.getAddress().equals(address)) {
+          return Optional.of(
+              new Owner(address, relay.address, owner.getWeight(), owner.getLoopCount()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A peer that reports stays in the member list, where a starting server must find it. */
+  public boolean isAbandoned() {
+    return Math.min(silentTickCount, ticksSinceReport) > ABANDONED_TICK_COUNT;
+  }
+
+  public boolean mayBeForgotten() {
+    return Math.min(silentTickCount, ticksSinceReport) > 2 * ABANDONED_TICK_COUNT;
+  }
+
+  public boolean isHeartbeatDue() {
+    return (pendingCall == null && refusalCount < PROMPT_REFUSAL_COUNT)
+        || silentTickCount % RESEND_TICK_COUNT == 0;
+  }
+
+  /** An overloaded server allows a longer silence, because a false failover would add load. */
+  public void countTick(boolean isOverloaded) {
+    ticksSinceReport++;
+    isReachable &=
+        ++silentTickCount
+            < (isOverloaded ? OVERLOADED_UNREACHABLE_TICK_COUNT : UNREACHABLE_TICK_COUNT);
+    unreachableTickCount = isReachable ? 0 : unreachableTickCount + 1;
+  }
+
+  public void markReachable() {
+    isReachable = true;
+    silentTickCount = 0;
+    unreachableTickCount = 0;
+    endDiscovery();
+    clearRefusals();
+  }
+
+  public void endDiscovery() {
+    discoveryEndMillis = Long.MIN_VALUE;
+    isUnconfirmed = false;
+  }
+
+  public void clearRefusals() {
+    refusalCount = 0;
+  }
+
+  public void markUnreachable() {
+    isReachable = false;
+  }
+
+  /** Returns true once, when the refusals have outlasted any ordinary admission. */
+  public boolean countRefusal() {
+    return ++refusalCount == PROMPT_REFUSAL_COUNT;
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * Measures this server, its peers and its store, and derives the weight with which it takes roots.
+ *
+ * <p>A server judges only itself, and announces the result, so that all views agree. Of {@code
+ * cluster}, it imports only {@code placement}.
+ */
+@NullMarked
+package dev.wayline.core.cluster.health;
+
+import org.jspecify.annotations.NullMarked;

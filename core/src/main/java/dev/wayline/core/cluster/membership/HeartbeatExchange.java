@@ -1,0 +1,431 @@
+package dev.wayline.core.cluster.membership;
+
+import dev.wayline.core.clock.GracePeriods;
+import dev.wayline.core.clock.ProcessClocks;
+import dev.wayline.core.cluster.health.LatencyMonitor;
+import dev.wayline.core.cluster.health.Peer;
+import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.proto.Command.Empty;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.Members.Member;
+import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.proto.PeerResponse;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges heartbeats with every known address, and keeps what they say in {@link Peer}s. It sends
+ * and accepts a response only between processes that {@link PeerAdmission} has admitted.
+ */
+final class HeartbeatExchange {
+  private static final Logger logger = LoggerFactory.getLogger(HeartbeatExchange.class);
+
+  /** By then, a peer whose calls do not arrive has rerouted them. */
+  private static final long MAX_REQUEST_GAP_MILLIS = GracePeriods.MAX_GRACE_MILLIS;
+
+  /** A new server waits 2.8 s for silent peers, and then reports once a second. */
+  private static final long DISCOVERY_TIMEOUT_MILLIS = 6000;
+
+  /** A connection attempt that fails later has timed out. */
+  private static final long MAX_REFUSAL_MILLIS = 1000;
+
+  private final Storage storage;
+  private final Loop loop;
+  private final Member self;
+  private final long bucketId;
+  private final PeerTransport transport;
+  private final PeerAdmission admission;
+  private final ConflictReports conflictReports;
+  private final RunningPeerDetector runningPeers;
+  private final Listener listener;
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private long heartbeatCount;
+  private boolean isServing;
+
+  /** Supplies and consumes the content of heartbeats. */
+  interface Listener {
+    /** Returns this server's state; {@code request} is the heartbeat that it answers, if any. */
+    Heartbeat.Builder describeServer(@Nullable Heartbeat request);
+
+    /** Receives a peer's newest heartbeat, once. */
+    void onHeartbeat(Heartbeat heartbeat);
+
+    /** Runs when a peer's heartbeat or reachability has been set. */
+    void onPeerUpdate(Peer peer, Heartbeat previous);
+  }
+
+  HeartbeatExchange(
+      Storage storage, Member self, long bucketId, PeerTransport transport, Listener listener) {
+    this.storage = storage;
+    this.loop = storage.loop();
+    this.self = self;
+    this.bucketId = bucketId;
+    this.transport = transport;
+    this.admission = new PeerAdmission(storage, self);
+    this.conflictReports = new ConflictReports(storage, self, admission, this::recordListedProcess);
+    this.runningPeers = new RunningPeerDetector(storage, admission);
+    this.listener = listener;
+  }
+
+  void start() {
+    storage.config().seedAddresses().forEach(this::addPeer);
+    admission.publishProcess();
+    storage
+        .stalls()
+        .enablePeerChecks(() -> loop.execute(this::checkPeers), loop.getMonotonicMillis());
+  }
+
+  /** Obtains the proof for which an expiry waits: that no server holds an earlier renewal. */
+  private void checkPeers() {
+    conflictReports.readMembers();
+    for (Peer peer : peers.values()) {
+      if (peer.isReachable() && peer.pendingCall == null) {
+        sendHeartbeat(peer, /* requestsHeartbeat= */ true);
+      }
+    }
+  }
+
+  /** Returns whether peers can admit this server. */
+  boolean isPublished() {
+    return !admission.isPublishing();
+  }
+
+  boolean hasEverPublished() {
+    return admission.hasEverPublished();
+  }
+
+  /** Returns the peers in the order of their addresses. */
+  Collection<Peer> getPeers() {
+    return peers.values();
+  }
+
+  void addMember(Member member, boolean mayBeStale) {
+    recordListedProcess(member, mayBeStale);
+    // Saves a round of refused heartbeats.
+    var _ = admission.tryAdmit(member.getProcessId());
+  }
+
+  private void recordListedProcess(Member member, boolean mayBeStale) {
+    addPeer(member.getAddress());
+    Peer peer = peers.get(member.getAddress());
+    if (peer == null) {
+      return;
+    }
+    long nowMillis = loop.getMonotonicMillis();
+    long listingMillis = peer.recordListing(member.getProcessId(), nowMillis);
+    // A read that lags can show a predecessor of the process that has answered at this address.
+    // If that process stopped before it registered, the predecessor must still leave the list.
+    boolean mayBeReplaced =
+        member.getProcessId() != peer.heartbeat.getProcessId()
+            && !peer.isAbandoned()
+            && (listingMillis < peer.answeredRequestMillis
+                || (mayBeStale && peer.heartbeat.getProcessId() != 0));
+    if (peer.isReachable() || peer.processId == member.getProcessId() || mayBeReplaced) {
+      return;
+    }
+    peer.setListedProcess(member.getProcessId());
+    // Only its second report counts, so its object is read at every tick for a while.
+    peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
+    if (!isServing || mayBeStale) {
+      peer.isUnconfirmed = true;
+    } else if (peer.discoveryEndMillis <= nowMillis) {
+      // A server that keeps restarting must not extend the wait.
+      peer.discoveryStartMillis = storage.stalls().getMembersHorizonMillis();
+      peer.discoveryEndMillis = listingMillis + DISCOVERY_TIMEOUT_MILLIS;
+      publishPeerSilence();
+    }
+  }
+
+  boolean isAbandoned(Member member) {
+    Peer peer = peers.get(member.getAddress());
+    return peer != null && peer.processId == member.getProcessId() && peer.isAbandoned();
+  }
+
+  void countTick(boolean isOverloaded, boolean isServing) {
+    this.isServing = isServing;
+    List<String> seedAddresses = storage.config().seedAddresses();
+    peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
+    for (Peer peer : peers.values()) {
+      boolean wasReachable = peer.isReachable();
+      peer.countTick(isOverloaded);
+      if (wasReachable && !peer.isReachable()) {
+        recordLoss(peer);
+      }
+    }
+    conflictReports.countTick(peers.values(), isServing);
+    runningPeers.countTick(peers.values());
+    publishPeerSilence();
+  }
+
+  /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
+  void sendHeartbeats(boolean hasChanged) {
+    for (Peer peer : peers.values()) {
+      if (peer.isHeartbeatDue() || (hasChanged && peer.isReachable())) {
+        sendHeartbeat(peer, /* requestsHeartbeat= */ false);
+      }
+    }
+  }
+
+  PeerResponse answerHeartbeat(PeerRequest request) {
+    Heartbeat heartbeat = request.getHeartbeat();
+    if (request.getBucketId() != bucketId || !tryMatchFeatureLevel(heartbeat)) {
+      return PeerResponse.getDefaultInstance();
+    }
+    if (!admission.tryAdmit(heartbeat.getProcessId())) {
+      return PeerResponse.newBuilder().setNotAdmitted(Empty.getDefaultInstance()).build();
+    }
+    addPeer(heartbeat.getAddress());
+    Peer peer = peers.get(heartbeat.getAddress());
+    if (peer != null) {
+      // Only a response proves that calls get through in this direction, and to which process.
+      boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
+      if ((heartbeat.getRequestsHeartbeat() || !(isKnownProcess && peer.isReachable()))
+          && peer.pendingCall == null) {
+        sendHeartbeat(peer, /* requestsHeartbeat= */ false);
+      }
+      if (isKnownProcess) {
+        acceptHeartbeat(peer, heartbeat);
+      }
+      recordRequest(peer, heartbeat, isKnownProcess);
+    }
+    Heartbeat.Builder response = createHeartbeat(heartbeat);
+    response.setHasNoRoute(peer != null && ConflictReports.hasNoRoute(peer, peers.values()));
+    if (heartbeat.getIsHandshake()) {
+      response.setClockReadings(storage.processClocks().exportReadings(loop));
+    }
+    return PeerResponse.newBuilder().setHeartbeat(response).build();
+  }
+
+  void markUnreachable(String address) {
+    Peer peer = peers.get(address);
+    if (peer != null && peer.isReachable()) {
+      peer.markUnreachable();
+      recordLoss(peer);
+      listener.onPeerUpdate(peer, peer.heartbeat);
+    }
+  }
+
+  private void addPeer(String address) {
+    if (!address.equals(self.getAddress())) {
+      peers.computeIfAbsent(address, Peer::new);
+    }
+  }
+
+  private void sendHeartbeat(Peer peer, boolean requestsHeartbeat) {
+    if (peer.pendingCall != null) {
+      peer.pendingCall.cancel();
+    }
+    peer.hasSentHeartbeat = true;
+    Heartbeat.Builder heartbeat =
+        createHeartbeat(null)
+            .setIsHandshake(!peer.isReachable())
+            .setRequestsHeartbeat(requestsHeartbeat)
+            .addAllRelayedAddresses(listAddressesBehind(peer));
+    findOldestRelayedRequestMillis(peer)
+        .ifPresent(millis -> heartbeat.setRelayedRequestAgeMs(heartbeat.getMonotonicMs() - millis));
+    PeerRequest request =
+        PeerRequest.newBuilder().setBucketId(bucketId).setHeartbeat(heartbeat).build();
+    peer.pendingCall =
+        transport.call(
+            peer.address,
+            request,
+            new PeerTransport.Callback() {
+              @Override
+              public void onResponse(PeerResponse response) {
+                peer.pendingCall = null;
+                peer.roundTripMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
+                peer.recordHeartbeatResult(/* isImmediateFailure= */ false);
+                acceptResponse(peer, response, heartbeat.getMonotonicMs());
+                publishPeerSilence();
+              }
+
+              @Override
+              public void onConnectionFailure(boolean mayBeDelivered) {
+                peer.pendingCall = null;
+                long elapsedMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
+                peer.recordHeartbeatResult(!mayBeDelivered && elapsedMillis < MAX_REFUSAL_MILLIS);
+                markUnreachable(peer.address);
+              }
+            });
+    publishPeerSilence();
+  }
+
+  private List<String> listAddressesBehind(Peer relay) {
+    return peers.values().stream()
+        .filter(peer -> !peer.isReachable())
+        .flatMap(peer -> peer.findRoute(peers.values()).stream())
+        .filter(route -> route.nextHop().equals(relay.address))
+        .map(Owner::address)
+        .toList();
+  }
+
+  /** Considers the peers that send their calls for {@code owner} through this server. */
+  private OptionalLong findOldestRelayedRequestMillis(Peer owner) {
+    long minMillis = loop.getMonotonicMillis() - MAX_REQUEST_GAP_MILLIS;
+    return peers.values().stream()
+        .filter(peer -> peer.relayedAddresses.contains(owner.address))
+        .mapToLong(peer -> peer.lastRequestMillis)
+        .filter(millis -> millis > minMillis)
+        .min();
+  }
+
+  private void acceptResponse(Peer peer, PeerResponse response, long requestMillis) {
+    Heartbeat heartbeat = response.getHeartbeat();
+    if (response.hasHeartbeat() && !tryMatchFeatureLevel(heartbeat)) {
+      peer.clearRefusals();
+    } else if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
+      if (heartbeat.getAddress().equals(peer.address)) {
+        recordResponseGap(peer, heartbeat);
+        peer.markReachable();
+        peer.answeredRequestMillis = requestMillis;
+        peer.reportedOwners = heartbeat.getOwnersList();
+        peer.reportedOwners.forEach(owner -> addPeer(owner.getAddress()));
+        acceptHeartbeat(peer, heartbeat);
+        return;
+      }
+      // A seed can be another name for a server.
+      addPeer(heartbeat.getAddress());
+      peer.clearRefusals();
+    } else if (response.hasHeartbeat() || response.hasNotAdmitted()) {
+      admission.publishProcess();
+      if (peer.countRefusal()) {
+        logger.warn(
+            "{} does not cooperate with {}: their buckets have the same ID but different content, so one is a copy or the store's reads are stale",
+            self.getAddress(),
+            peer.address);
+      }
+    }
+    markUnreachable(peer.address);
+  }
+
+  /** The clients of a lost peer must reconnect before they can renew, whoever owns their keys. */
+  private void recordLoss(Peer peer) {
+    long nowMillis = loop.getMonotonicMillis();
+    storage
+        .stalls()
+        .addGracePeriod(
+            peer.lastResponseMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
+    publishPeerSilence();
+  }
+
+  private void recordRequest(Peer peer, Heartbeat request, boolean isKnownProcess) {
+    long nowMillis = loop.getMonotonicMillis();
+    boolean isSameCaller = request.getProcessId() == peer.callerProcessId;
+    if ((isKnownProcess || isSameCaller)
+        && peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+      storage.stalls().recordTick(peer.lastRequestMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
+    }
+    peer.lastRequestMillis = nowMillis;
+    peer.isUnconfirmed &= request.getProcessId() != peer.processId;
+    if (!isSameCaller || request.getSequence() > peer.callerSequence) {
+      peer.callerProcessId = request.getProcessId();
+      peer.callerSequence = request.getSequence();
+      peer.relayedAddresses = request.getRelayedAddressesList();
+      recordRelayedRequest(peer, request, nowMillis);
+      if (!isKnownProcess) {
+        // A process that this server cannot call has holders too.
+        conflictReports.acceptHeartbeat(peer, request, peers.values());
+      }
+    }
+    publishPeerSilence();
+  }
+
+  /** A gap between the requests that {@code relay} receives is a stall, like one in its own. */
+  private void recordRelayedRequest(Peer relay, Heartbeat request, long nowMillis) {
+    long previousMillis = relay.lastRelayedRequestMillis;
+    if (!request.hasRelayedRequestAgeMs()) {
+      relay.lastRelayedRequestMillis = Long.MIN_VALUE;
+      return;
+    }
+    long ageMillis = request.getRelayedRequestAgeMs();
+    relay.lastRelayedRequestMillis = nowMillis - ageMillis;
+    if (previousMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+      long dueMillis = previousMillis + LatencyMonitor.TICK_MILLIS;
+      long graceEndMillis =
+          GracePeriods.computeGraceEndMillis(dueMillis, relay.lastRelayedRequestMillis);
+      storage.stalls().addGracePeriod(previousMillis, graceEndMillis, nowMillis);
+    }
+  }
+
+  /** Delays deadlines until each peer is heard after them, since it may hold a renewal. */
+  private void publishPeerSilence() {
+    long nowMillis = loop.getMonotonicMillis();
+    long startMillis = runningPeers.getSilenceStartMillis(peers.values(), nowMillis);
+    for (Peer peer : peers.values()) {
+      if (peer.isReachable() && peer.pendingCall != null) {
+        startMillis = Math.min(startMillis, peer.lastResponseMillis);
+      }
+      if (peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+        startMillis = Math.min(startMillis, peer.lastRequestMillis);
+      }
+      if (peer.lastRelayedRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
+        startMillis = Math.min(startMillis, peer.lastRelayedRequestMillis);
+      }
+      if (nowMillis < peer.discoveryEndMillis && peer.findRoute(peers.values()).isEmpty()) {
+        startMillis = Math.min(startMillis, peer.discoveryStartMillis);
+      }
+    }
+    storage.stalls().setPeerSilenceStart(startMillis);
+  }
+
+  /** While a peer was silent, the renewals that it had received could not arrive either. */
+  private void recordResponseGap(Peer peer, Heartbeat heartbeat) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (heartbeat.getProcessId() == peer.heartbeat.getProcessId()) {
+      storage.stalls().recordTick(peer.lastResponseMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
+    }
+    peer.lastResponseMillis = nowMillis;
+  }
+
+  /** Adopts the sender's active level, and returns whether both servers support the higher one. */
+  private boolean tryMatchFeatureLevel(Heartbeat heartbeat) {
+    FeatureLevel level = storage.featureLevel();
+    level.recordPeer(heartbeat.getMaxFeatureLevel(), storage.loop().getMonotonicMillis());
+    return level.tryActivate(heartbeat.getFeatureLevel())
+        && level.getActiveLevel() <= heartbeat.getMaxFeatureLevel();
+  }
+
+  private void acceptHeartbeat(Peer peer, Heartbeat heartbeat) {
+    if (heartbeat.getHasRecentCommit()) {
+      storage.store().getGuard().recordPeerCommit();
+    }
+    ProcessClocks clocks = storage.processClocks();
+    clocks.importReadings(loop, heartbeat.getClockReadings());
+    clocks.recordReading(
+        heartbeat.getProcessId(), heartbeat.getMonotonicMs(), loop.getMonotonicMillis());
+    // Without the 1 ms for truncation, each exchange could push the cluster's time ahead.
+    storage.clusterClock().advanceTo(loop, heartbeat.getClusterTimeMs() - 1);
+    Heartbeat previous = peer.heartbeat;
+    if (heartbeat.getProcessId() != previous.getProcessId()
+        || heartbeat.getSequence() > previous.getSequence()) {
+      peer.heartbeat = heartbeat;
+      peer.processId = heartbeat.getProcessId();
+      conflictReports.acceptHeartbeat(peer, heartbeat, peers.values());
+      listener.onHeartbeat(heartbeat);
+    }
+    listener.onPeerUpdate(peer, previous);
+  }
+
+  private Heartbeat.Builder createHeartbeat(@Nullable Heartbeat request) {
+    return listener
+        .describeServer(request)
+        .setAddress(self.getAddress())
+        .setProcessId(self.getProcessId())
+        .setSequence(++heartbeatCount)
+        .setFeatureLevel(storage.featureLevel().getActiveLevel())
+        .setMaxFeatureLevel(self.getMaxFeatureLevel())
+        .setConflicts(storage.stalls().getConflicts().createReport(loop.getMonotonicMillis()))
+        .setMonotonicMs(loop.getMonotonicMillis())
+        .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop));
+  }
+}

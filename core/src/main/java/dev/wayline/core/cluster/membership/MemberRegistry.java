@@ -1,0 +1,180 @@
+package dev.wayline.core.cluster.membership;
+
+import com.google.common.primitives.Ints;
+import dev.wayline.core.async.Backoff;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.migration.stored.Format1Members;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.IfMatch;
+import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.core.proto.Members;
+import dev.wayline.core.proto.Members.Member;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Keeps this process in the bucket's member list, through which servers find each other. The list
+ * also holds the agreed feature level. Registering and raising the level are both a CAS on it, so
+ * the level never passes a listed process, and none registers below it.
+ */
+final class MemberRegistry {
+  static final long REFRESH_MILLIS = 15_000;
+  private static final int MAX_READ_COUNT = 5;
+
+  private final Storage storage;
+  private final Member self;
+  private final MemberListener onMember;
+  private final Predicate<Member> isAbandoned;
+  private final IntConsumer onFeatureLevel;
+  private final Consumer<String> onRefused;
+
+  private boolean isRegistered;
+  private int featureLevel;
+  private Format1Members listFormat = Format1Members.NONE;
+
+  MemberRegistry(
+      Storage storage,
+      Member self,
+      MemberListener onMember,
+      Predicate<Member> isAbandoned,
+      IntConsumer onFeatureLevel,
+      Consumer<String> onRefused) {
+    this.storage = storage;
+    this.self = self;
+    this.onMember = onMember;
+    this.isAbandoned = isAbandoned;
+    this.onFeatureLevel = onFeatureLevel;
+    this.onRefused = onRefused;
+  }
+
+  /** Returns whether a CAS has proved that every earlier server's address was reported. */
+  boolean isRegistered() {
+    return isRegistered;
+  }
+
+  void start() {
+    refreshMembers(0);
+  }
+
+  private void refreshMembers(int conflictCount) {
+    storage
+        .store()
+        .getObject(
+            ObjectNames.MEMBERS,
+            Priority.URGENT,
+            (result, request) -> acceptRead(result, request.getResultCount(), conflictCount));
+  }
+
+  private boolean acceptRead(GetResult result, int readCount, int conflictCount) {
+    listFormat = Format1Members.NONE;
+    if (result instanceof NotFound) {
+      updateMembers(Members.getDefaultInstance(), new IfAbsent(), conflictCount);
+      return true;
+    }
+    if (!(result instanceof Found found)) {
+      return false;
+    }
+    Members listed;
+    try {
+      listed = Envelope.decodeObject(found.body(), Envelope.Kind.MEMBERS, Members.parser());
+      listFormat = Format1Members.detectFormat(found.body());
+    } catch (CorruptObjectException e) {
+      if (readCount < MAX_READ_COUNT) {
+        return false;
+      }
+      // Every server adds itself and the feature level again.
+      storage.store().reportCorruption(ObjectNames.MEMBERS, e.getMessage());
+      listed = Members.getDefaultInstance();
+    }
+    updateMembers(listed, new IfMatch(found.tag()), conflictCount);
+    return true;
+  }
+
+  private void updateMembers(Members listed, Precondition precondition, int conflictCount) {
+    if (listed.getFeatureLevel() > self.getMaxFeatureLevel()) {
+      onRefused.accept(storage.featureLevel().describeUnsupported(listed.getFeatureLevel()));
+      return;
+    }
+    raiseFeatureLevel(listed.getFeatureLevel());
+    Map<String, Member> members = new TreeMap<>();
+    boolean mayBeStale = !listed.getMembersList().contains(self);
+    for (Member member : listed.getMembersList()) {
+      if (!isAbandoned.test(member)) {
+        members.put(member.getAddress(), member);
+        onMember.acceptMember(member, mayBeStale);
+      }
+    }
+    boolean isListed = self.equals(members.put(self.getAddress(), self));
+    isRegistered |= isListed;
+    // A list that lacks this server may have been damaged or deleted, and lack others too.
+    int commonLevel =
+        isListed
+            ? members.values().stream().mapToInt(Member::getMaxFeatureLevel).min().orElseThrow()
+            : 0;
+    Members.Builder updated =
+        listed.toBuilder()
+            .clearMembers()
+            .addAllMembers(members.values())
+            .setFeatureLevel(Math.max(featureLevel, commonLevel));
+    listFormat.removeMarkers(updated);
+    if (updated.build().equals(listed)) {
+      scheduleRefresh();
+    } else {
+      long commitId = storage.loop().getRandom().nextLong();
+      writeMembers(listed, updated.setCommitId(commitId).build(), precondition, conflictCount);
+    }
+  }
+
+  private void writeMembers(
+      Members previous, Members members, Precondition precondition, int conflictCount) {
+
+    storage
+        .store()
+        .putObject(
+            ObjectNames.MEMBERS,
+            listFormat.encodeMembers(members),
+            precondition,
+            Priority.URGENT,
+            (result, _) -> {
+              if (result instanceof Written) {
+                isRegistered = true;
+                deleteRemovedProcesses(previous, members);
+                raiseFeatureLevel(members.getFeatureLevel());
+                scheduleRefresh();
+              } else {
+                Backoff.scheduleRetry(
+                    storage.loop(), conflictCount + 1, () -> refreshMembers(conflictCount + 1));
+              }
+              return true;
+            });
+  }
+
+  private void deleteRemovedProcesses(Members previous, Members members) {
+    for (Member member : previous.getMembersList()) {
+      if (!members.getMembersList().contains(member)) {
+        storage.deleter().deleteObject(ObjectNames.getProcessName(member.getProcessId()));
+      }
+    }
+  }
+
+  private void raiseFeatureLevel(int storedLevel) {
+    featureLevel = Ints.max(featureLevel, storedLevel, storage.featureLevel().getActiveLevel());
+
+    onFeatureLevel.accept(featureLevel);
+  }
+
+  private void scheduleRefresh() {
+    storage.loop().schedule(REFRESH_MILLIS, () -> refreshMembers(0));
+  }
+}

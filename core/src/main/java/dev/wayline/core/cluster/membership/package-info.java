@@ -1,0 +1,10 @@
+/**
+ * Which servers cooperate: the member list, heartbeats and the resulting view.
+ *
+ * <p>Two processes cooperate only once they have proved that they share live storage. Imports
+ * {@code placement} and {@code health}.
+ */
+@NullMarked
+package dev.wayline.core.cluster.membership;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,136 @@
+package dev.wayline.core.cluster.placement;
+
+import com.google.common.collect.Lists;
+import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.Health;
+import dev.wayline.core.proto.Heartbeat;
+import dev.wayline.core.proto.SlotLoadReport;
+import dev.wayline.core.proto.SlotTable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Derives this server's {@link Placement}, and maintains the table that it starts from. Once the
+ * owners are stable, the first of them publishes its placement as the next table. That moves
+ * nothing, and makes the next change of owners as small as it can be. While some loops are
+ * saturated, it also publishes tables that even out the loops' loads.
+ */
+public final class PlacementPlanner {
+  private static final int STABLE_TICK_COUNT = 5;
+
+  /** By then every server has measured a whole period since the last change. */
+  private static final int BALANCING_TICK_COUNT = 2 * SlotLoads.PERIOD_TICK_COUNT + 3;
+
+  /** A server whose commands wait this long on average has at least one saturated loop. */
+  private static final int SATURATED_DELAY_MILLIS = 20;
+
+  /** Above this mean, the overload is general, and moves would only add to it. */
+  private static final int MAX_MEAN_CPU_PERCENT = 92;
+
+  /** The random low bits of a version, which order the tables of two concurrent publishers. */
+  private static final int TIE_BIT_COUNT = 28;
+
+  private final String address;
+  private final int slotCount;
+  private SlotTable table = SlotTable.getDefaultInstance();
+  private Placement placement = Placement.EMPTY;
+  private boolean hasNewTable;
+  private boolean hasMovedSlots;
+  private int stableTickCount;
+
+  public PlacementPlanner(String address, Format format) {
+    this.address = address;
+    this.slotCount = Placement.getSlotCount(format);
+  }
+
+  public SlotTable getTable() {
+    return table;
+  }
+
+  /** Returns whether {@code received} is newer than this server's table, and has replaced it. */
+  public boolean acceptTable(SlotTable received) {
+    if (received.getVersion() <= table.getVersion()) {
+      return false;
+    }
+    table = received;
+    hasNewTable = true;
+    return true;
+  }
+
+  public Placement planPlacement(List<Owner> owners) {
+    if (hasNewTable || !owners.equals(placement.getOwners())) {
+      placement = Placement.fromTable(table, slotCount, owners);
+      hasNewTable = false;
+      stableTickCount = 0;
+    }
+    return placement;
+  }
+
+  /**
+   * Returns whether this server has changed the placement in this tick, so peers need the table.
+   */
+  public boolean hasMovedSlots() {
+    return hasMovedSlots;
+  }
+
+  /** {@code heartbeats} supplies those of all owners. */
+  public void countTick(RandomGenerator random, Supplier<List<Heartbeat>> heartbeats) {
+    List<Owner> owners = placement.getOwners();
+    stableTickCount++;
+    hasMovedSlots = false;
+    if (owners.isEmpty() || !owners.getFirst().address().equals(address)) {
+      return;
+    }
+    if (stableTickCount == STABLE_TICK_COUNT
+        && !placement.toTable(table.getVersion()).equals(table)) {
+      publishTable(placement, random);
+    } else if (stableTickCount % BALANCING_TICK_COUNT == 0) {
+      Placement balanced = balanceLoads(heartbeats.get());
+      if (!balanced.equals(placement)) {
+        publishTable(balanced, random);
+        hasNewTable = true;
+        hasMovedSlots = true;
+      }
+    }
+  }
+
+  private Placement balanceLoads(List<Heartbeat> heartbeats) {
+    if (heartbeats.size() != placement.getOwners().size()
+        || !heartbeats.stream().allMatch(Heartbeat::hasSlotLoads)
+        || !isUnevenlySaturated(Lists.transform(heartbeats, Heartbeat::getHealth))) {
+      return placement;
+    }
+    int[] slotLoads = new int[slotCount];
+    for (Heartbeat heartbeat : heartbeats) {
+      SlotLoadReport report = heartbeat.getSlotLoads();
+      for (int index = 0; index < report.getSlotsCount(); index++) {
+        slotLoads[report.getSlots(index)] += report.getCommandsPerSecond(index);
+      }
+    }
+    return placement.balanceLoads(
+        slotLoads,
+        heartbeats.stream()
+            .sorted(Comparator.comparing(Heartbeat::getAddress))
+            .mapToLong(owner -> owner.getHealth().getCpuPercent())
+            .toArray());
+  }
+
+  private static boolean isUnevenlySaturated(List<Health> owners) {
+    long saturatedCount =
+        owners.stream()
+            .filter(owner -> owner.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
+            .count();
+    return saturatedCount > 0
+        && saturatedCount <= Math.ceilDiv(owners.size(), 2)
+        && owners.stream().mapToLong(Health::getCpuPercent).average().orElse(0)
+            <= MAX_MEAN_CPU_PERCENT;
+  }
+
+  private void publishTable(Placement published, RandomGenerator random) {
+    // After a network partition, the table of the larger side prevails.
+    long number = (table.getVersion() >> TIE_BIT_COUNT) + published.getOwners().size();
+    table = published.toTable(number << TIE_BIT_COUNT | random.nextInt(1 << TIE_BIT_COUNT));
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * Which server and loop own each root.
+ *
+ * <p>Ownership is only an optimization: servers may disagree, and each root's CAS decides. Imports
+ * no other part of {@code cluster}.
+ */
+@NullMarked
+package dev.wayline.core.cluster.placement;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,340 @@
+package dev.wayline.core.frontend;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
+import dev.wayline.api.RequestIds;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.admission.AdmissionClass;
+import dev.wayline.core.clock.ClusterClock;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.MemoryPool;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RequestKey;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Outcomes;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of a public request: the identity and the deadline that all its commands share. */
+final class ClientRequest implements Cancellable {
+  /** The part of a short timeout that is kept for the commit after a wait. */
+  private static final int COMMIT_RESERVE_MILLIS = 1000;
+
+  private static final int MIN_LONG_POLL_MILLIS = 1000;
+
+  private static final Reply DISCONNECTED =
+      Outcomes.createFailureReply(
+          FailureCode.UNAVAILABLE, "The client's connection has closed; retry");
+
+  private final Storage storage;
+  private final Loop loop;
+  private final ClusterClock clusterClock;
+
+  private final CommandSender sender;
+  private final Consumer<Response> callback;
+  private final Request request;
+  private final int requestedTimeoutMillis;
+  private long arrivalMillis;
+  private int waitMillis;
+
+  private @Nullable RequestKey requestKey;
+  private MemoryPool.@Nullable Reservation responseMemory;
+  private Cancellable openWait = Cancellable.NONE;
+  private Cancellable timer = Cancellable.NONE;
+
+  /** Set once the client of a dequeue has cancelled it, or has gone. */
+  private @Nullable Reason pollCancelReason;
+
+  private boolean hasRequestId;
+  private boolean recordMayBeExpired;
+  private boolean isWriteSent;
+  private boolean isFinished;
+
+  ClientRequest(
+      Storage storage, CommandSender sender, Request request, Consumer<Response> callback) {
+    this.storage = storage;
+    this.loop = storage.loop();
+    this.clusterClock = storage.clusterClock();
+
+    this.sender = sender;
+    this.callback = callback;
+    this.requestedTimeoutMillis =
+        request.getTimeoutMs() <= 0 ? Integer.MAX_VALUE : request.getTimeoutMs();
+    this.request = request;
+    this.arrivalMillis = loop.getMonotonicMillis();
+  }
+
+  /** Makes the commands idempotent under {@code requestId}, and returns its hash. */
+  int identifyRequest(String scope, String requestId, boolean isFirstAttempt) {
+    Digest digest =
+        Validation.checkName("request_id", requestId).isEmpty()
+            ? new Digest(loop.getRandom().nextLong(), loop.getRandom().nextLong())
+            : Digests.hashText(scope.length() + ":" + scope + requestId);
+    hasRequestId = !requestId.isEmpty();
+    requestKey =
+        RequestKey.newBuilder()
+            .setFingerprint(RequestFingerprints.computeFingerprint(request))
+            .setHigh(digest.high())
+            .setLow((int) digest.low())
+            .setTimeMs(
+                requestId.isEmpty()
+                    ? clusterClock.getTimeMillis(loop)
+                    : RequestIds.parseTimeMillis(requestId))
+            .setFirstAttempt(isFirstAttempt || requestId.isEmpty())
+            // A server of 0.4.0 expects one record for each ID.
+            .setOperation(
+                storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)
+                    ? request.getOperationCase().getNumber()
+                    : 0)
+            .build();
+    return (int) (digest.low() >>> Integer.SIZE);
+  }
+
+  /** Validates {@code queue}, scopes the request ID to it, and returns the ID's hash. */
+  int identifyQueueRequest(String queue, String requestId, boolean isFirstAttempt) {
+    return identifyRequest("queue/" + Validation.checkQueue(queue), requestId, isFirstAttempt);
+  }
+
+  /**
+   * Refuses a request that uses {@code field} during a rolling upgrade. The failure is transient,
+   * because another server may know the new level already, and may have applied an earlier attempt.
+   */
+  void requireLevel4(String field) {
+    FeatureLevel level = storage.featureLevel();
+    if (!level.isActive(FeatureLevel.RELEASE_0_5)) {
+      throw new InvalidRequestException(
+          FailureCode.UNAVAILABLE,
+          "The use of %s needs feature level %d, and the bucket has level %d; upgrade every server, and retry"
+              .formatted(field, FeatureLevel.RELEASE_0_5, level.getActiveLevel()));
+    }
+  }
+
+  void setWait(int requestedMillis) {
+    Validation.checkRange("wait_ms", requestedMillis, 0, Limits.MAX_WAIT_MILLIS);
+    waitMillis =
+        Math.min(
+            requestedMillis,
+            Math.max(requestedTimeoutMillis - COMMIT_RESERVE_MILLIS, requestedTimeoutMillis / 2));
+  }
+
+  /** Lets the timeout count from when the request had arrived in full, at the latest from now. */
+  void setArrivalMillis(long monotonicMillis) {
+    long nowMillis = loop.getMonotonicMillis();
+    // Records are kept for the deduplication window plus the longest wait and one timeout.
+    // For an ID with a time, the root's horizon tells whether a record may have expired.
+    recordMayBeExpired =
+        nowMillis - arrivalMillis > Limits.MAX_WAIT_MILLIS
+            && requestKey != null
+            && requestKey.getTimeMs() == 0
+            && !requestKey.getFirstAttempt();
+    arrivalMillis = Math.min(monotonicMillis, nowMillis);
+    if (requestKey != null && !hasRequestId) {
+      // No other attempt exists, so the duration of an upload must not make the request late.
+      requestKey = requestKey.toBuilder().setTimeMs(clusterClock.getTimeMillis(loop)).build();
+    }
+  }
+
+  /** Returns a reservation in {@code pool} that ends with the attempt. Call it at most once. */
+  MemoryPool.Reservation openReservation(MemoryPool pool) {
+    responseMemory = pool.openReservation();
+    return responseMemory;
+  }
+
+  Storage getStorage() {
+    return storage;
+  }
+
+  CommandSender getSender() {
+    return sender;
+  }
+
+  int getRemainingMillis() {
+    return (int) Math.max(1, arrivalMillis + getTimeoutMillis() - loop.getMonotonicMillis());
+  }
+
+  boolean isFirstAttempt() {
+    return requestKey != null && requestKey.getFirstAttempt();
+  }
+
+  long getElapsedMillis() {
+    return loop.getMonotonicMillis() - arrivalMillis;
+  }
+
+  AdmissionClass createAdmissionClass() {
+    return AdmissionClass.ofRequest(request);
+  }
+
+  boolean isFirstLongPoll() {
+    return isFirstAttempt() && waitMillis >= MIN_LONG_POLL_MILLIS;
+  }
+
+  /** Runs {@code onEnd} when the wait ends or is cancelled, unless a command is sent before. */
+  void awaitWaitEnd(Runnable onEnd) {
+    timer.cancel();
+    openWait =
+        () -> {
+          if (!isFinished) {
+            onEnd.run();
+          }
+        };
+    timer =
+        loop.schedule(Math.max(0, arrivalMillis + waitMillis - loop.getMonotonicMillis()), onEnd);
+  }
+
+  /** Enforces the deadline until the next command is sent; commands enforce it themselves. */
+  void startTimer(Cancellable work) {
+    timer =
+        loop.schedule(
+            getRemainingMillis(),
+            () -> {
+              sendFailure(
+                  Failures.create(
+                      FailureCode.UNAVAILABLE,
+                      "The state was not transferred within " + getTimeoutMillis() + " ms; retry"));
+              work.cancel();
+            });
+  }
+
+  void sendToKey(String key, Command.Builder command, Consumer<Reply> onReply) {
+    sendCommand(
+        sender.getKeyRoot(key),
+        command.setKey(key),
+        reply -> {
+          if (reply.hasApplyTaskResult()) {
+            sendTaskResult(reply.getApplyTaskResult(), reply, onReply);
+          } else {
+            onReply.accept(reply);
+          }
+        });
+  }
+
+  /**
+   * Has a task's partition commit the end of its lease, and then passes {@code keyReply} on. The
+   * key hands it over too, but a later purge, deletion or redrive could overtake that.
+   */
+  void sendTaskResult(Command.ApplyTaskResult taskResult, Reply keyReply, Consumer<Reply> onReply) {
+    sendCommand(
+        sender.getPartitionRoot(taskResult.getResult().getTask().getPartition()),
+        Command.newBuilder().setApplyTaskResult(taskResult),
+        reply ->
+            onReply.accept(
+                reply.hasFailure()
+                    ? Reply.newBuilder().setFailure(Outcomes.toUnknown(reply.getFailure())).build()
+                    : keyReply));
+  }
+
+  /** Sends a command. {@code onReply} also receives failures. */
+  void sendCommand(RootId root, Command.Builder command, Consumer<Reply> onReply) {
+    sendCommand(root, command, 0, onReply);
+  }
+
+  /**
+   * Sends a command whose record is distinguished by {@code salt}, and returns that record's key.
+   */
+  RequestKey sendCommand(RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
+    if (requestKey != null) {
+      int valueFingerprint =
+          command.hasNewState()
+              ? Digests.computeCrc32c(command.getNewState().getValue().getSha256())
+              : 0;
+      command.setRequest(
+          createRecordKey(salt).setFingerprint(requestKey.getFingerprint() ^ valueFingerprint));
+    }
+    if (!isFinished) {
+      timer.cancel();
+      isWriteSent |= command.hasWriteState();
+      command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
+      if (pollCancelReason == Reason.DISCONNECTION) {
+        loop.execute(() -> onReply.accept(DISCONNECTED));
+      } else {
+        openWait =
+            sender.sendCommand(command.build(), arrivalMillis, pollCancelReason != null, onReply);
+      }
+    }
+    return command.getRequest();
+  }
+
+  RequestKey.Builder createRecordKey(long salt) {
+    return requireNonNull(requestKey).toBuilder().setHigh(requestKey.getHigh() ^ salt);
+  }
+
+  /** Returns a callback that ends the attempt on a failure, and passes other replies on. */
+  Consumer<Reply> onSuccess(Consumer<Reply> next) {
+    return reply -> {
+      if (reply.hasFailure()) {
+        sendFailure(reply.getFailure());
+      } else {
+        next.accept(reply);
+      }
+    };
+  }
+
+  /** Returns a callback that ends the attempt with a failure, or with what {@code setter} sets. */
+  Consumer<Reply> respondWith(BiConsumer<Response.Builder, Reply> setter) {
+    return onSuccess(
+        reply -> {
+          Response.Builder response = Response.newBuilder();
+          setter.accept(response, reply);
+          sendResponse(response);
+        });
+  }
+
+  void sendResponse(Response.Builder response) {
+    if (!isFinished) {
+      isFinished = true;
+      timer.cancel();
+      if (responseMemory != null) {
+        responseMemory.releaseAll();
+      }
+      callback.accept(response.build());
+    }
+  }
+
+  void sendFailure(Failure failure) {
+    // A refusal would deny an earlier attempt that was applied, and whose record has expired.
+    boolean isUnknown =
+        recordMayBeExpired
+            && switch (failure.getCode()) {
+              case FENCED, SUPERSEDED, VERSION_MISMATCH -> true;
+              // The key's owner refuses the repeat of a lease's first write with this code.
+              case INVALID_ARGUMENT -> isWriteSent;
+              default -> false;
+            };
+    sendResponse(
+        Response.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure));
+  }
+
+  @Override
+  public void cancel() {
+    cancelWithReason(Reason.CLIENT_REQUEST);
+  }
+
+  @Override
+  public void cancelWithReason(Reason reason) {
+    boolean isPoll = request.hasDequeue() && waitMillis > 0;
+    if (isPoll && pollCancelReason == null && reason != Reason.SHUTDOWN) {
+      pollCancelReason = reason;
+    }
+    // The timeout counts from the wait's end, so that further commands still have time. Those of a
+    // poll keep a wait, without which they could not be cancelled.
+    waitMillis = Math.clamp(getElapsedMillis(), isPoll ? 1 : 0, waitMillis);
+    openWait.cancelWithReason(isPoll ? reason : Reason.CLIENT_REQUEST);
+  }
+
+  private int getTimeoutMillis() {
+    return Math.min(requestedTimeoutMillis, waitMillis + Limits.ATTEMPT_TIMEOUT_MILLIS);
+  }
+}

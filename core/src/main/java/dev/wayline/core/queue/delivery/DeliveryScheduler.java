@@ -1,0 +1,721 @@
+package dev.wayline.core.queue.delivery;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.wayline.api.Limits;
+import dev.wayline.core.group.GroupEvent;
+import dev.wayline.core.migration.stored.KeyLocks;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.proto.BlockedKey;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.MessagePriority;
+import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.storage.MessageRules;
+import dev.wayline.core.queue.storage.MessageTraits;
+import dev.wayline.core.queue.storage.PriorityRules;
+import dev.wayline.core.queue.storage.SharedScan;
+import dev.wayline.core.queue.storage.Subqueue;
+import dev.wayline.core.queue.storage.SubqueueCursor;
+import dev.wayline.core.queue.storage.Subqueues;
+import dev.wayline.core.queue.storage.TakenMessage;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKind;
+import dev.wayline.core.task.KeyClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of a partition's messages are delivered next. Within a priority, the unblocked keys
+ * and the subqueues take turns, so nothing deliverable starves.
+ */
+public final class DeliveryScheduler {
+  /** Each task can carry a state value into the reply. */
+  private static final int MAX_TASKS_PER_REPLY = 100;
+
+  /** Bounds the rows that one commit gets from tasks that move to their keys' subqueues. */
+  private static final int MAX_MOVED_BYTES = 4 << 20;
+
+  private static final int MAX_LOOK_AHEAD_COUNT = 1024;
+
+  /** A larger body of a returned message is read again, since its memory is not reserved. */
+  private static final int MAX_RETURNED_BODY_BYTES = 4096;
+
+  public final BlockedTasks blocked;
+  public final KeyLocks locks;
+  public final FreshSubqueueConverter converter;
+  public final InFlightLimit limit;
+  private final Partition partition;
+  private final Subqueue.Listener listener;
+
+  /** By sequence, the deliveries that were prefetched or not claimed. They lead their priority. */
+  private final PriorityQueues<Long, TakenMessage> returnedMessages = new PriorityQueues<>();
+
+  /** Ends the retained lease of the task with a sequence number, if it has one. */
+  private final LongConsumer releaseLease;
+
+  /** For each priority, the index of the cursor that had the last turn. */
+  private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
+
+  private Subqueues subqueues;
+  private int delayedReturnCount;
+  private int lookAheadWindow;
+  private int lookAheadCount;
+  private boolean isAwaitingFlush;
+
+  DeliveryScheduler(
+      Partition partition, KeyClient keys, Subqueue.Listener listener, LongConsumer releaseLease) {
+    this.releaseLease = releaseLease;
+    this.partition = partition;
+    this.listener = listener;
+    subqueues = new Subqueues(partition, listener);
+    blocked =
+        new BlockedTasks(partition, keys, listener, cursor -> subqueues.postponeUnreadable(cursor));
+    locks =
+        new KeyLocks(
+            partition.table,
+            partition.root.getMemory(),
+            partition.getRowPrefix(RowKind.KEY_LOCK),
+            partition::isOrdered,
+            blocked::lockKey,
+            blocked::unlockKey);
+    converter = new FreshSubqueueConverter(partition, () -> subqueues);
+    limit = new InFlightLimit(partition, () -> countReady() > 0, listener::onMessagesReady);
+  }
+
+  public Subqueues getSubqueues() {
+    return subqueues;
+  }
+
+  /** Returns the scans that update the due counts, and with {@code includesAge} the oldest age. */
+  public List<SharedScan> listScans(boolean includesAge) {
+    List<SharedScan> scans = new ArrayList<>(subqueues.listDueScans());
+    if (includesAge) {
+      scans.addAll(subqueues.listOldestScans());
+      scans.add(blocked.getOldestScan());
+    }
+    return scans;
+  }
+
+  public void loadDelivery(Entry message) {
+    partition.countDelivery(message, 1);
+    if (message.getMessage().getIsUnsent()) {
+      partition.unsent.recordClaim(message);
+    }
+    if (MessageRules.isTask(message)) {
+      blocked.lockKey(message);
+    }
+    if (!MessageRules.isInFlight(message)) {
+      addReturned(new TakenMessage(message, null));
+    }
+  }
+
+  public void loadBlockedKey(BlockedKey stored) {
+    blocked.loadKey(stored);
+    String key = stored.getKey();
+    resolvePriorityInversion(key, blocked.findTopPriority(key), /* mayPreempt= */ false);
+  }
+
+  int getReturnedCount() {
+    return returnedMessages.size();
+  }
+
+  /** Returns whether the highest ready priority has a returned message. */
+  boolean isNextMessageReturned() {
+    return PriorityRules.HIGHEST_FIRST.stream()
+        .filter(findWaitingPriorities()::contains)
+        .limit(1)
+        .anyMatch(returnedMessages.getPriorities()::contains);
+  }
+
+  boolean hasPriorities() {
+    return subqueues.hasPriorities(getPrioritiesOutsideSubqueues());
+  }
+
+  private Set<MessagePriority> getPrioritiesOutsideSubqueues() {
+    return Sets.union(returnedMessages.getPriorities(), blocked.getUnblockedPriorities());
+  }
+
+  private Set<MessagePriority> findWaitingPriorities() {
+    return Sets.union(subqueues.findWaitingPriorities(), getPrioritiesOutsideSubqueues());
+  }
+
+  private void addReturned(TakenMessage message) {
+    returnedMessages.put(message.getEffectivePriority(), message.getSequence(), message);
+  }
+
+  void returnDelivery(TakenMessage message) {
+    boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
+    addReturned(keepsBody ? message : message.withContent(message.entry(), null));
+    String key = message.getKey();
+    resolvePriorityInversion(key, blocked.findTopPriority(key), blocked.usesPriorities());
+    listener.onMessagesReady();
+  }
+
+  /**
+   * Moves the returned messages, none of which may have a retained lease, to the retry subqueue.
+   */
+  void requeueReturnedMessages() {
+    for (TakenMessage returned : returnedMessages.listValues()) {
+      Entry delivery = partition.findDelivery(returned.getSequence());
+      if (delivery != null && locks.needsLock(delivery)) {
+        // The task would leave a resident lock, which frees no memory.
+        continue;
+      }
+      returnedMessages.remove(returned.getSequence());
+      if (delivery != null) {
+        partition.replaceDelivery(delivery, null);
+        Entry ready =
+            delivery.toBuilder()
+                .setMessage(delivery.getMessage().toBuilder().clearDueWallMs())
+                .build();
+        MessageRules.splitIfBatch(ready).forEach(this::requeueMessage);
+        partition.root.requestCommit();
+      }
+    }
+  }
+
+  int getDelayedReturnCount() {
+    return delayedReturnCount;
+  }
+
+  /** Frees the task's quota meanwhile, so that an unavailable key does not stop the whole queue. */
+  void returnDeliveryLater(TakenMessage task) {
+    delayedReturnCount++;
+    limit.onDeliveryEnded();
+    partition.scope.scheduleTask(
+        ClaimRules.RETRY_MILLIS,
+        () -> {
+          delayedReturnCount--;
+          returnDelivery(task);
+        });
+  }
+
+  /**
+   * Adapts the look-ahead. After repeated refusals, more and more of the next tasks are blocked and
+   * their keys watched at once, so that one consumer does not try thousands of held keys in turn.
+   */
+  void recordAttempt(boolean wasRefused) {
+    lookAheadCount = wasRefused ? lookAheadWindow : 0;
+    lookAheadWindow = wasRefused ? Math.clamp(8L * lookAheadWindow, 8, MAX_LOOK_AHEAD_COUNT) : 0;
+  }
+
+  /**
+   * Refunds the credits of a task whose key was refused, unless the key keeps the turn. Refunds end
+   * at the largest look-ahead, so that held keys cannot stall the higher priorities.
+   */
+  void refundCredits(TakenMessage task) {
+    MessagePriority priority = task.chargedPriority();
+    if (priority != null
+        && lookAheadWindow < MAX_LOOK_AHEAD_COUNT
+        && !blocked.isPromoted(task.getKey())) {
+      subqueues.refundCredits(priority);
+    }
+  }
+
+  /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
+  boolean isLoading() {
+    return isReading() || subqueues.sequencer.hasWork();
+  }
+
+  /** As {@link #isLoading}, without the tasks that may have to wait for their keys. */
+  boolean isReading() {
+    return isAwaitingFlush
+        || converter.isActive()
+        || blocked.isLoading()
+        || Iterables.any(subqueues.listCursors(), SubqueueCursor::isLoading);
+  }
+
+  /** Returns whether a withheld task may soon turn out to have a free key. */
+  boolean isCheckingKeys() {
+    return blocked.hasUncheckedKeys() || subqueues.sequencer.hasWork();
+  }
+
+  /** Returns whether {@link #takeMessages} has something to try, and starts the reads it needs. */
+  boolean hasReady() {
+    if (countFreeQuota() == 0) {
+      return false;
+    }
+    boolean hasReady = returnedMessages.size() > 0 || blocked.hasReady();
+    for (SubqueueCursor cursor : subqueues.listCursors()) {
+      Entry first = peekReady(cursor);
+      hasReady |= first != null && (!first.hasEnqueuedBatch() || cursor.findData(first) != null);
+    }
+    return hasReady;
+  }
+
+  /** Estimates the number of deliverable messages, without reading any payload. */
+  long countDeliverable() {
+    return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
+  }
+
+  /** Returns whether a read or a cleanup delays a message, other than a corrupted one. */
+  boolean hasStalledMessages() {
+    return countFreeQuota() > 0
+        && (subqueues.hasStalledMessages() || mayHaveCancelledPredecessors());
+  }
+
+  /**
+   * Returns whether an ordered task may wait only until the {@code CancelCleaner} removes another.
+   */
+  private boolean mayHaveCancelledPredecessors() {
+    if (subqueues.sequencer.getSuccessorCount() == 0 && locks.getLockCount() == 0) {
+      return false;
+    }
+    long count = partition.groups.countCancelledMessages();
+    return count > 0 && count > partition.countCancelledDeliveries();
+  }
+
+  /** Estimates the number of ready messages that only {@code max_in_flight} holds back. */
+  long countOverQuota() {
+    return countReady() - countDeliverable();
+  }
+
+  /**
+   * Returns whether messages wait behind a key or {@code max_in_flight}. Another root can have
+   * freed one, since a key answers a completion or a release before this partition learns of it.
+   */
+  boolean hasWithheldMessages() {
+    return countWaitingForKeys() > 0 || countOverQuota() > 0;
+  }
+
+  /** A delivery uses the quota while its key is being acquired too, but not once it is returned. */
+  private int countFreeQuota() {
+    if (!limit.isEnabled()) {
+      return Integer.MAX_VALUE;
+    }
+    long returnedCount =
+        returnedMessages.listValues().stream()
+            .mapToLong(message -> MessageRules.countMessages(message.entry()))
+            .sum();
+    return Math.clamp(
+        limit.getQuota() + returnedCount + delayedReturnCount - partition.getDeliveryCount(),
+        0,
+        Math.max(0, limit.getQuota() - partition.getInFlightCount()));
+  }
+
+  private @Nullable Entry peekReady(SubqueueCursor cursor) {
+    return converter.ownsCursor(cursor) ? null : subqueues.peekReady(cursor);
+  }
+
+  private long countReady() {
+    long count =
+        returnedMessages.size()
+            + blocked.getUnblockedKeyCount()
+            + subqueues.countReady()
+            - subqueues.countPaused();
+    return count == 0
+            && (subqueues.sequencer.hasWork()
+                || Iterables.any(subqueues.listCursors(), cursor -> peekReady(cursor) != null))
+        ? 1
+        : count;
+  }
+
+  /**
+   * Makes the next messages deliveries, and locks their keys.
+   *
+   * @param mustFreeMemory whether the returned messages and unblocked keys of any priority may go
+   *     first
+   */
+  List<TakenMessage> takeMessages(int maxCount, boolean mustFreeMemory) {
+    Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
+    selection.mustFreeMemory = mustFreeMemory;
+    if (limit.isEnabled() && delayedReturnCount > 0) {
+      // Otherwise the tasks of a few unavailable keys would pass the whole quota among themselves.
+      fillSelection(selection, /* includesReturned= */ false);
+    }
+    fillSelection(selection, /* includesReturned= */ true);
+    return selection.messages;
+  }
+
+  /**
+   * Takes the next message that is not a returned one, unless several priorities are ready: a
+   * dequeue during the prefetch would then get a lower one.
+   */
+  List<TakenMessage> takeFromSubqueues(int maxCount) {
+    if (hasPriorities() && findWaitingPriorities().size() > 1) {
+      return List.of();
+    }
+    Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
+    selection.isPrefetch = true;
+    fillSelection(selection, /* includesReturned= */ false);
+    return selection.messages;
+  }
+
+  private void fillSelection(Selection selection, boolean includesReturned) {
+    subqueues.takeByPriority(
+        Sets.union(getPrioritiesOutsideSubqueues(), blocked.getUncheckedPriorities()),
+        (turn, cursors) -> {
+          selection.startTurn(turn);
+          selection.isAwaitingRead |=
+              !turn.usesCredits() && blocked.isCheckingAbove(turn.priority());
+          if (includesReturned) {
+            selection.listPriorities().forEach(priority -> takeReturned(priority, selection));
+          }
+          takeInTurns(turn.priority(), cursors, selection);
+          if (includesReturned) {
+            // A returned task may have inherited this priority meanwhile.
+            takeReturned(turn.priority(), selection);
+          }
+          selection.isAwaitingRead |=
+              turn.usesCredits()
+                  ? selection.hasSpace()
+                      && blocked.getUncheckedPriorities().contains(turn.priority())
+                  : blocked.delaysLowerPriorities(turn.priority());
+          return selection.creditedCount;
+        });
+    if (!isLoading()) {
+      lookAheadCount = 0;
+    }
+  }
+
+  private void takeReturned(MessagePriority priority, Selection selection) {
+    while (selection.hasSpace()) {
+      TakenMessage returned = returnedMessages.peekFirst(priority);
+      if (returned == null) {
+        return;
+      }
+      returnedMessages.remove(returned.getSequence());
+      Entry message = partition.findDelivery(returned.getSequence());
+      if (message != null && MessageRules.isBatch(message)) {
+        partition
+            .splitDelivery(message)
+            .forEach(part -> addReturned(returned.withContent(part, null)));
+      } else if (message != null) {
+        selection.addMessage(returned.withContent(message, returned.body()));
+      }
+    }
+  }
+
+  private void takeInTurns(
+      MessagePriority priority, List<SubqueueCursor> cursors, Selection selection) {
+    for (int missCount = 0; selection.hasSpace() && missCount <= cursors.size(); ) {
+      int turn = (turns[priority.getNumber()] + 1) % (cursors.size() + 1);
+      turns[priority.getNumber()] = turn;
+      boolean hasAdvanced =
+          turn == cursors.size()
+              ? takeUnblocked(selection)
+              : takeFromSubqueue(cursors.get(turn), selection);
+      missCount = hasAdvanced ? 0 : missCount + 1;
+    }
+  }
+
+  /** Replaces {@code row} of any subqueue, which must be current, with what remains of it. */
+  public void replaceRow(Row row, @Nullable Entry remainder) {
+    String key = blocked.findKey(row);
+    if (key == null) {
+      subqueues.replaceBatch(row.getKey(), row.getEntry(), remainder);
+    } else {
+      blocked.replaceRow(key, row, remainder);
+    }
+  }
+
+  /** Removes a delivery, unless it is a task in flight, which may have follow-ups at its key. */
+  public boolean tryRemoveDelivery(Entry message) {
+    return tryRemoveDelivery(message, GroupEvent.REMOVED);
+  }
+
+  /** The message's group counts {@code event}. */
+  public boolean tryRemoveDelivery(Entry message, GroupEvent event) {
+    if (MessageRules.isTask(message) && MessageRules.isInFlight(message)) {
+      return false;
+    }
+    partition.replaceDelivery(message, null);
+    partition.unsent.recordEnd(message);
+    releaseLease.accept(message.getMessage().getSequence());
+    partition.groups.countEvent(message, event);
+    limit.onDeliveryEnded();
+    subqueues.sequencer.endHead(message);
+    blocked.unlockKey(message);
+    return true;
+  }
+
+  /** Gives each message of {@code batch} a row, unless a dequeue is about to claim it whole. */
+  public boolean trySplitBatch(Entry batch) {
+    long sequence = batch.getMessage().getSequence();
+    boolean isReturned = returnedMessages.contains(sequence);
+    returnedMessages.remove(sequence);
+    if (!isReturned && !MessageRules.isInFlight(batch)) {
+      return false;
+    }
+    List<Entry> messages = partition.splitDelivery(batch);
+    if (isReturned) {
+      messages.forEach(message -> returnDelivery(new TakenMessage(message, null)));
+    }
+    return true;
+  }
+
+  /** Stores a retry, a delayed message or a dead letter, unless its group is cancelled. */
+  void requeueMessage(Entry message) {
+    if (partition.groups.isCancelled(message)) {
+      partition.groups.countEvent(message, GroupEvent.REMOVED);
+      subqueues.sequencer.endHead(message);
+      blocked.unlockKey(message);
+      return;
+    }
+    if (message.getMessage().getStatus() == QueuedMessage.Status.DEAD) {
+      partition.groups.countEvent(message, GroupEvent.BECAME_DEAD);
+    }
+    subqueues.addEntry(message);
+    locks.storeLock(message);
+    unlockUnlessOrdered(message);
+  }
+
+  /**
+   * Lets the key's next task proceed, unless that must wait for {@code task} to leave its subqueue.
+   */
+  void unlockUnlessOrdered(Entry task) {
+    if (!locks.hasLock(task)) {
+      blocked.unlockKey(task);
+    }
+  }
+
+  /** As {@link #replaceRow}, for deleted messages. Their group counts {@code event}. */
+  public void deleteMessages(Row row, @Nullable Entry remainder, GroupEvent event) {
+    Entry entry = row.getEntry();
+    if (subqueues.isDeadLetter(row.getKey())) {
+      partition.groups.countEvent(entry, GroupEvent.LEFT_DEAD);
+    }
+    partition.groups.countEvent(
+        MessageTraits.getTraits(entry),
+        event,
+        MessageRules.countMessages(entry)
+            - (remainder == null ? 0 : MessageRules.countMessages(remainder)));
+    replaceRow(row, remainder);
+    locks.releaseLock(entry);
+    subqueues.sequencer.endHead(entry);
+  }
+
+  public long countStored() {
+    return subqueues.countReady()
+        + subqueues.countDelayed()
+        + subqueues.countDead()
+        + countWaitingForKeys();
+  }
+
+  /** Counts the tasks outside the ordinary subqueues. */
+  public long countWaitingForKeys() {
+    return blocked.getMessageCount()
+        + subqueues.sequencer.getArrivalCount()
+        + subqueues.sequencer.getSuccessorCount();
+  }
+
+  public long countBlocked() {
+    return blocked.countBlocked() + subqueues.sequencer.getSuccessorCount();
+  }
+
+  /** Runs {@code action} once it is known which tasks are blocked, or that has taken too long. */
+  public void awaitChecks(Runnable action) {
+    subqueues.sequencer.advance();
+    blocked.awaitChecks(subqueues.sequencer.createBarrier(), action);
+  }
+
+  /** Makes all subqueues' rows unreachable, and returns their number of messages. */
+  public long clearSubqueues() {
+    long count = countStored();
+    if (count > 0) {
+      PartitionState.Builder state = partition.state;
+      if (state.getPurgedFrom().isEmpty()) {
+        state.setPurgedFrom(partition.getSubqueuePrefix().toByteString());
+      }
+      blocked.clearSubqueues();
+      subqueues.close();
+      state
+          .clearFresh()
+          .clearRetried()
+          .clearDelayed()
+          .clearRedriven()
+          .clearDead()
+          .clearPrioritySubqueues()
+          .clearSequencer()
+          .clearDueEnd()
+          .clearDueCount();
+      state.setPurgeCount(state.getPurgeCount() + 1);
+      partition.markChanged();
+      subqueues = new Subqueues(partition, listener);
+      partition.listDeliveries().forEach(subqueues.sequencer::restoreHead);
+      listener.onMessagesReady();
+    }
+    return count;
+  }
+
+  private boolean takeUnblocked(Selection selection) {
+    for (MessagePriority priority : selection.listPriorities()) {
+      TakenMessage task = blocked.takeUnblocked(priority, selection.turn.usesCredits());
+      if (task != null) {
+        selectOrDelay(task, selection);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean takeFromSubqueue(SubqueueCursor cursor, Selection selection) {
+    Entry first = isAwaitingFlush ? null : peekReady(cursor);
+    if (first == null) {
+      return false;
+    }
+
+    String commonKey = first.getEnqueuedBatch().getCommonKey();
+    if (!commonKey.isEmpty() && blocked.isBusy(commonKey)) {
+      subqueues.removeFirst(cursor, first);
+      blockEntry(commonKey, first);
+      return true;
+    }
+    List<TakenMessage> messages =
+        subqueues.takeMessages(cursor, first, commonKey.isEmpty() ? selection.countSpace() : 1);
+    for (TakenMessage taken : messages) {
+      TakenMessage message =
+          partition.isOrdered()
+              ? taken.withContent(locks.exemptIfUnordered(taken.entry()), taken.body())
+              : taken;
+      String key = message.getKey();
+      if (!key.isEmpty()
+          && !locks.tryRemoveLock(message.entry())
+          && (blocked.isBusy(key) || tryLookAhead())) {
+        blockEntry(key, message.entry());
+        continue;
+      }
+      if (!key.isEmpty()) {
+        blocked.lockKey(message.entry());
+      }
+      selectOrDelay(message, selection);
+    }
+    return !messages.isEmpty();
+  }
+
+  private void selectOrDelay(TakenMessage message, Selection selection) {
+    Entry entry = message.entry();
+    if (converter.isEarly(entry)) {
+      MessageRules.splitIfBatch(entry)
+          .forEach(early -> requeueMessage(FreshSubqueueConverter.toDelayedMessage(early)));
+      partition.root.requestCommit();
+    } else {
+      partition.replaceDelivery(null, entry);
+      selection.addMessage(message);
+    }
+  }
+
+  private boolean tryLookAhead() {
+    if (lookAheadCount == 0 || partition.root.getStorage().stateMemory().isUnderPressure()) {
+      return false;
+    }
+    lookAheadCount--;
+    return true;
+  }
+
+  /**
+   * Keeps a returned task that has locked {@code key} from delaying a task of a higher {@code
+   * priority}. It loses the lock if {@code mayPreempt}, and otherwise inherits that priority.
+   */
+  private void resolvePriorityInversion(
+      String key, @Nullable MessagePriority priority, boolean mayPreempt) {
+    Long sequence = blocked.findLockingSequence(key);
+    if (sequence == null
+        || priority == null
+        || partition.getQueue().getSettings().getOrderedByKey()) {
+      return;
+    }
+    MessagePriority returnedPriority = returnedMessages.findPriority(sequence);
+    Entry task = partition.findDelivery(sequence);
+    if (task == null
+        || returnedPriority == null
+        || !PriorityRules.isHigher(priority, returnedPriority)) {
+      return;
+    }
+    if (mayPreempt) {
+      returnedMessages.remove(sequence);
+      partition.replaceDelivery(task, null);
+      blocked.addUnclaimed(task);
+      blocked.unlockKey(task);
+      releaseLease.accept(sequence);
+      partition.root.requestCommit();
+    } else {
+      returnedMessages.changePriority(sequence, priority);
+    }
+  }
+
+  private void blockEntry(String key, Entry entry) {
+    blocked.addEntry(key, entry);
+    resolvePriorityInversion(
+        key, MessageTraits.getTraits(entry).getPriority(), blocked.usesPriorities());
+    partition.root.requestCommit();
+    if (!isAwaitingFlush
+        && !entry.hasEnqueuedBatch()
+        && partition.table.getInlineBytes() > MAX_MOVED_BYTES) {
+      isAwaitingFlush = true;
+      partition.root.afterCommit(
+          () -> {
+            isAwaitingFlush = false;
+            listener.onMessagesReady();
+          });
+    }
+  }
+
+  /** The messages for one reply. */
+  private static final class Selection {
+    final List<TakenMessage> messages = new ArrayList<>();
+    PriorityRules.Turn turn = new PriorityRules.Turn(MessagePriority.NORMAL, 0);
+    boolean mustFreeMemory;
+    boolean isPrefetch;
+
+    /** Whether a task of an earlier turn, or its key, is being read, which ends the selection. */
+    boolean isAwaitingRead;
+
+    /** The messages of this turn that change the priorities' credits. */
+    int creditedCount;
+
+    private final int maxCount;
+    private int limitCount;
+    private int messageCount;
+    private int taskCount;
+    private int byteCount;
+
+    Selection(int maxCount) {
+      this.maxCount = maxCount;
+    }
+
+    void startTurn(PriorityRules.Turn newTurn) {
+      turn = newTurn;
+      creditedCount = 0;
+      limitCount = messageCount + Math.min(turn.maxCount(), maxCount - messageCount);
+    }
+
+    /** Returns the priorities whose returned messages and unblocked keys this turn may take. */
+    List<MessagePriority> listPriorities() {
+      return mustFreeMemory ? PriorityRules.HIGHEST_FIRST : List.of(turn.priority());
+    }
+
+    int countSpace() {
+      return Math.min(limitCount - messageCount, MAX_TASKS_PER_REPLY - taskCount);
+    }
+
+    boolean hasSpace() {
+      return !isAwaitingRead && countSpace() > 0 && byteCount < Limits.MAX_BATCH_BYTES;
+    }
+
+    void addMessage(TakenMessage message) {
+      MessagePriority turnPriority = turn.usesCredits() ? MessagePriority.HIGH : turn.priority();
+      messages.add(
+          isPrefetch && turnPriority == message.getEffectivePriority()
+              ? message
+              : new TakenMessage(
+                  message.entry(),
+                  message.body(),
+                  turnPriority,
+                  turn.usesCredits() ? turn.priority() : message.chargedPriority()));
+      if (message.turnPriority() == null || turn.usesCredits()) {
+        creditedCount += MessageRules.countMessages(message.entry());
+      }
+      messageCount += MessageRules.countMessages(message.entry());
+      taskCount += message.getKey().isEmpty() ? 0 : 1;
+      byteCount +=
+          Payloads.getSize(message.entry().getPayload())
+              + message.entry().getMessage().getLastErrorBytes().size();
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.wayline.core.queue.delivery;
+
+import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.proto.ClaimId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.DeliveryQuota;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.storage.MessageRules;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.TaskRules;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Implements {@code max_in_flight}. Such a queue has one partition, which applies the limit by
+ * itself. While retired partitions drain, partition 0 gives each a quota, in rounds.
+ *
+ * <p>Partition 0 stores nothing. After a load or a change of the queue's version, it grants
+ * nothing, to itself either, until every partition has committed a quota of 0 and reported its
+ * deliveries. A quota is valid for one version, and is ordered like a claim, so a late one is
+ * ignored.
+ */
+public final class InFlightLimit {
+  private static final long ROUND_PAUSE_MILLIS = 250;
+  private static final int TIMEOUT_MILLIS = 3000;
+
+  /** A partition needs about a second to get consumers for a new quota. */
+  private static final long ROTATION_MILLIS = 5000;
+
+  private final Partition partition;
+  private final Root root;
+  private final BooleanSupplier hasDemand;
+  private final Runnable onSpaceFreed;
+
+  /** On partition 0: its own quota, and the version for which {@link #usages} holds. */
+  private DeliveryQuota ownQuota = DeliveryQuota.getDefaultInstance();
+
+  private List<QuotaRules.Usage> usages = List.of();
+  private int[] confirmedQuotas = {};
+  private long roundNumber;
+  private boolean isRunning;
+
+  InFlightLimit(Partition partition, BooleanSupplier hasDemand, Runnable onSpaceFreed) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.hasDemand = hasDemand;
+    this.onSpaceFreed = onSpaceFreed;
+  }
+
+  boolean isEnabled() {
+    return partition.getQueue().getSettings().getMaxInFlight() != 0;
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Returns how many messages this partition may have in flight, if the limit is enabled. */
+  int getQuota() {
+    QueueEntry queue = partition.getQueue();
+    if (partition.getIndex() == 0 && queue.getPartitionIndexLimit() <= 1) {
+      return queue.getSettings().getMaxInFlight();
+    }
+    DeliveryQuota quota = partition.getIndex() == 0 ? ownQuota : partition.state.getQuota();
+    return quota.getQueueVersion() == queue.getVersion() ? quota.getMessageCount() : 0;
+  }
+
+  /** The quota can have fallen while the keys of {@code messages} were being acquired. */
+  boolean mayClaim(List<Entry> messages) {
+    return !isEnabled()
+        || partition.getInFlightCount()
+                + messages.stream().mapToInt(MessageRules::countMessages).sum()
+            <= getQuota();
+  }
+
+  void onDeliveryEnded() {
+    if (isEnabled()) {
+      onSpaceFreed.run();
+    }
+  }
+
+  public void applyQuota(Call call) {
+    DeliveryQuota quota = call.getCommand().getSetQuota();
+    Reply reply =
+        partition
+            .newReply(call)
+            .setCounts(
+                GetQueueResponse.newBuilder()
+                    .setInFlightCount(partition.getInFlightCount())
+                    .setReadyCount(hasDemand.getAsBoolean() ? 1 : 0))
+            .build();
+    if (!quota.hasOrder()) {
+      root.checkFreshness(call);
+      call.sendReply(reply);
+    } else if (quota.getQueueVersion() < partition.getQueue().getVersion()
+        || TaskRules.isEarlier(quota.getOrder(), partition.state.getQuota().getOrder())) {
+      call.sendReply(reply.toBuilder().clearCounts().build());
+    } else {
+      partition.state.setQuota(quota);
+      partition.markChanged();
+      onSpaceFreed.run();
+      root.confirmReply(call, reply);
+    }
+  }
+
+  public void startIfNeeded() {
+    if (!isRunning && needsRounds()) {
+      isRunning = true;
+      partition.scope.executeTask(this::startRound);
+    }
+  }
+
+  private boolean needsRounds() {
+    return isEnabled()
+        && partition.getIndex() == 0
+        && partition.getQueue().getPartitionIndexLimit() > 1;
+  }
+
+  private void startRound() {
+    QueueEntry queue = partition.getQueue();
+    isRunning = needsRounds();
+    if (!isRunning) {
+      return;
+    }
+    if (ownQuota.getQueueVersion() == queue.getVersion()) {
+      runRound(queue);
+      return;
+    }
+    ownQuota = DeliveryQuota.newBuilder().setQueueVersion(queue.getVersion()).build();
+    usages =
+        new ArrayList<>(
+            Collections.nCopies(queue.getPartitionIndexLimit(), QuotaRules.Usage.UNKNOWN));
+    confirmedQuotas = new int[queue.getPartitionIndexLimit()];
+    // The next owner must know every version under which this one has granted a quota.
+    root.afterCommit(this::startRound);
+  }
+
+  private void runRound(QueueEntry queue) {
+    // Without other demand, partition 0 keeps the whole quota for the next enqueue.
+    boolean hasOwnDemand =
+        hasDemand.getAsBoolean() || usages.stream().skip(1).noneMatch(QuotaRules.Usage::hasDemand);
+    usages.set(0, new QuotaRules.Usage(partition.getInFlightCount(), hasOwnDemand));
+    int rotation = (int) Digests.mixBits(root.getClockMillis() / ROTATION_MILLIS) >>> 2;
+    int[] quotas = QuotaRules.computeQuotas(queue.getSettings().getMaxInFlight(), usages, rotation);
+    if (quotas[0] > ownQuota.getMessageCount()) {
+      onSpaceFreed.run();
+    }
+    // A rollback can lower the root's term, so the recovery's floor keeps the order rising.
+    long term = root.getNumberFloor() + root.getTerm();
+    ownQuota =
+        ownQuota.toBuilder()
+            .setMessageCount(quotas[0])
+            .setOrder(ClaimId.newBuilder().setTerm(term).setNumber(++roundNumber))
+            .build();
+    Runnable sendQuotas =
+        () ->
+            Pipeline.runSteps(
+                IntStream.range(1, quotas.length).boxed().toList(),
+                quotas.length,
+                (index, onDone) -> sendQuota(index, quotas[index], onDone),
+                () -> partition.scope.scheduleTask(ROUND_PAUSE_MILLIS, this::startRound));
+    // An increase may use what this partition's deliveries have freed only tentatively.
+    if (IntStream.range(1, quotas.length)
+        .anyMatch(index -> quotas[index] > confirmedQuotas[index])) {
+      root.afterCommit(sendQuotas);
+    } else {
+      sendQuotas.run();
+    }
+  }
+
+  /** A partition that has the quota already, and is within it, is only asked for its demand. */
+  private void sendQuota(int index, int quota, Runnable onDone) {
+    boolean isUnchanged =
+        quota == confirmedQuotas[index] && quota == usages.get(index).maxInFlightCount();
+    usages.set(index, usages.get(index).recordSentQuota(quota));
+    confirmedQuotas[index] = -1;
+    partition.sendCommand(
+        partition.getRoutes().getRoot(index),
+        Command.newBuilder()
+            .setSetQuota(
+                isUnchanged
+                    ? DeliveryQuota.newBuilder()
+                    : ownQuota.toBuilder().setMessageCount(quota))
+            .setTimeoutMs(TIMEOUT_MILLIS),
+        reply -> {
+          if (reply.hasCounts()) {
+            long inFlightCount = isUnchanged ? 0 : reply.getCounts().getInFlightCount();
+            usages.set(
+                index,
+                new QuotaRules.Usage(
+                    Math.max(quota, inFlightCount), reply.getCounts().getReadyCount() > 0));
+            confirmedQuotas[index] = quota;
+          }
+          onDone.run();
+        });
+  }
+}

@@ -1,0 +1,81 @@
+package dev.wayline.core.queue.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.storage.MessageRules;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.KeyClient;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Holds a {@code next} that was sent together with its completion on another root, until the key's
+ * result transfer shows that this very request has completed the task. It claims nothing before
+ * that, so a refused completion hides no message and uses no attempt. The result transfer also
+ * frees the task's key and its part of {@code max_in_flight} for the {@code next}.
+ */
+public final class SpeculativeDequeues {
+  /** Bounds how long the {@code next} of a refused completion is kept. */
+  private static final long TIMEOUT_MILLIS = 1000;
+
+  private final Partition partition;
+  private final Root root;
+  private final KeyClient keys;
+  private final ObjIntConsumer<Entry> requeueDelivery;
+  private final Map<Long, Runnable> dequeuesByRequestHash = new HashMap<>(0);
+
+  public SpeculativeDequeues(
+      Partition partition, KeyClient keys, ObjIntConsumer<Entry> requeueDelivery) {
+    this.partition = partition;
+    this.root = partition.root;
+    this.keys = keys;
+    this.requeueDelivery = requeueDelivery;
+  }
+
+  /** Runs {@code dequeue} once the completion of {@code call} is confirmed, or else refuses it. */
+  void awaitCompletion(Call call, Runnable dequeue) {
+    Command.ConcurrentCompletion completion =
+        call.getCommand().getDequeue().getConcurrentCompletion();
+    long requestHash = completion.getRequestHash();
+    // Only the client's retry, which follows the completion's success, may replay a claim.
+    if (root.getDeduplicator().hasRecord(call)) {
+      call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "may have taken messages in another copy");
+    } else if (partition.findInFlight(completion.getSequence(), completion.getAttempt()) == null
+        || dequeuesByRequestHash.putIfAbsent(requestHash, dequeue) != null) {
+      DequeueResponder.refuseAsEarly(call);
+    } else {
+      partition.scope.scheduleTask(
+          TIMEOUT_MILLIS,
+          () -> {
+            if (dequeuesByRequestHash.remove(requestHash, dequeue)) {
+              DequeueResponder.refuseAsEarly(call);
+            }
+          });
+    }
+  }
+
+  /** Notes that the request with {@code requestHash} has completed its task. */
+  public void confirmCompletion(long requestHash) {
+    Runnable dequeue = dequeuesByRequestHash.remove(requestHash);
+    if (dequeue != null) {
+      dequeue.run();
+    }
+  }
+
+  /** Ends a delivery that no reply has contained, and frees its key. */
+  void withdrawDelivery(Entry delivery, int delayMillis) {
+    requeueDelivery.accept(
+        requireNonNull(partition.findDelivery(delivery.getMessage().getSequence())), delayMillis);
+    if (MessageRules.isTask(delivery)) {
+      Command.Builder abandon = Command.newBuilder().setAbandonTask(partition.getHolder(delivery));
+      // Until the commit, another owner of the partition could still replay the claim.
+      root.afterCommit(() -> keys.queryKey(delivery.getMessage().getKey(), abandon, _ -> {}));
+    }
+  }
+}

@@ -1,0 +1,347 @@
+package dev.wayline.core.queue.enqueue;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.group.GroupEvent;
+import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.NewBatch;
+import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.queue.delivery.ConsumerQueue;
+import dev.wayline.core.queue.delivery.LoadReporter;
+import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
+import dev.wayline.core.queue.partition.EnqueueRules;
+import dev.wayline.core.queue.partition.GroupAccounting;
+import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.relay.MessageMover;
+import dev.wayline.core.queue.storage.EnqueuedBatches;
+import dev.wayline.core.queue.storage.TakenMessage;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.Outcomes;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.task.KeyClient;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds messages to a partition. Opening a closed partition and writing an item both take time, so
+ * every condition is checked again in the task that publishes the messages.
+ */
+public final class Enqueuer {
+  public final BatchAppender appender;
+  public final ArrivalLimit arrivalLimit;
+  private final Partition partition;
+  private final Root root;
+  private final KeyClient keys;
+  private final ConsumerQueue consumers;
+  private final LoadReporter load;
+  private final ItemStager stager;
+  private final MessageMover mover;
+  private final Consumer<QueueEntry> onQueueEntry;
+  private int waitingCallCount;
+
+  public Enqueuer(
+      Partition partition,
+      KeyClient keys,
+      ConsumerQueue consumers,
+      LoadReporter load,
+      MessageMover mover,
+      Consumer<QueueEntry> onQueueEntry) {
+    this.mover = mover;
+    this.partition = partition;
+    this.root = partition.root;
+    this.keys = keys;
+    this.consumers = consumers;
+    this.load = load;
+    this.onQueueEntry = onQueueEntry;
+    appender = new BatchAppender(partition, consumers.scheduler, mover);
+    arrivalLimit = new ArrivalLimit(partition, consumers.scheduler);
+    stager = new ItemStager(partition);
+  }
+
+  public boolean isIdle() {
+    return waitingCallCount == 0 && stager.isIdle() && arrivalLimit.isIdle();
+  }
+
+  public void enqueueMessages(Call call) {
+    if (!root.getDeduplicator().isNew(call)) {
+      applyOnce(call, () -> Outcomes.ACCEPTED);
+      return;
+    }
+    switch (EnqueueRules.decideEnqueue(
+        partition.getRoutes(),
+        partition.getIndex(),
+        partition.state.getClosedVersion(),
+        load.isOverloaded(),
+        call.getCommand().getEnqueue())) {
+      case EnqueueRules.Redirect(int targetIndex) -> redirectCall(call, targetIndex);
+      case EnqueueRules.Open() ->
+          openPartition(partition.getQueue().getName(), true, call, () -> enqueueMessages(call));
+      case EnqueueRules.Append() -> appendMessages(call);
+    }
+  }
+
+  /** Tasks that move stay inline, since an item on either side would delay them by a write. */
+  private boolean isPartOfSplit(NewBatch batch) {
+    return mover.isSplitOnArrival(batch) || (batch.hasMove() && batch.getHasTasks());
+  }
+
+  private void redirectCall(Call call, int targetIndex) {
+    root.getStorage().counters().incrementCounter(Counter.ENQUEUE_REDIRECTS);
+    applyOnce(call, () -> Outcome.newBuilder().setRedirectPartition(targetIndex).build());
+  }
+
+  private void appendMessages(Call call) {
+    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    if (!arrivalLimit.tryAdmitCall(call, enqueue.getBatchesList(), () -> enqueueMessages(call))) {
+      return;
+    }
+    if (enqueue.getUniqueIdsCount() > 0) {
+      appendUniqueMessages(call, null);
+      return;
+    }
+    if (tryStartJoin(call, enqueue.getBatchesList()) || tryClaimWhileStaging(call)) {
+      return;
+    }
+    locateBatches(
+        call,
+        enqueue.getBatchesList(),
+        batches -> {
+          if (batches == null) {
+            enqueueMessages(call);
+          } else {
+            addOnce(
+                call,
+                enqueue.getBatchesList(),
+                () -> Outcome.newBuilder().setFirstSequence(appendBatches(batches)).build());
+          }
+        });
+    if (!enqueue.getCommonKey().isEmpty() && consumers.getWaiterCount() > 0) {
+      keys.prefetchKey(enqueue.getCommonKey());
+    }
+  }
+
+  /**
+   * The messages are stored inline, because no other enqueue may run between lookup and commit.
+   *
+   * @param excludedGroups null until an ID without a stored group has required them
+   */
+  private void appendUniqueMessages(Call call, @Nullable Set<String> excludedGroups) {
+    UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
+    Consumer<Failure> onFailure =
+        failure -> {
+          waitingCallCount--;
+          call.sendFailure(failure);
+        };
+    waitingCallCount++;
+    ids.selectNewBatches(
+        call,
+        batches -> {
+          Set<String> groups = ids.listGroupsOfOlderIds();
+          if (excludedGroups == null && !groups.isEmpty()) {
+            partition.groups.findGroupsWithoutOlderMessages(
+                groups,
+                found -> {
+                  waitingCallCount--;
+                  appendUniqueMessages(call, found);
+                },
+                onFailure);
+            return;
+          }
+          waitingCallCount--;
+          Outcome conflict = ids.findConflict(requireNonNullElse(excludedGroups, Set.of()));
+          if (conflict != null) {
+            applyOnce(call, () -> conflict);
+          } else if (!partition.mayStore(batches)) {
+            enqueueMessages(call);
+          } else if (!tryStartJoin(call, batches)) {
+            addOnce(
+                call, batches, () -> ids.storeIds(appendBatches(LocatedBatch.listInline(batches))));
+          }
+        },
+        onFailure);
+  }
+
+  public boolean hasJoinedGroups(List<NewBatch> batches) {
+    return partition.groups.hasJoined(GroupAccounting.listGroups(batches));
+  }
+
+  /**
+   * Joins the groups of {@code batches} and reports whether they are open, or fails {@code call}.
+   */
+  public void joinGroups(Call call, List<NewBatch> batches, Consumer<Outcome> onJoined) {
+    waitingCallCount++;
+    partition.groups.joinGroups(
+        GroupAccounting.listGroups(batches),
+        admission -> {
+          waitingCallCount--;
+          onJoined.accept(admission);
+        },
+        failure -> {
+          waitingCallCount--;
+          call.sendFailure(failure);
+        });
+  }
+
+  /** Returns false if no join is needed. Otherwise the enqueue starts again after it. */
+  private boolean tryStartJoin(Call call, List<NewBatch> batches) {
+    if (hasJoinedGroups(batches)) {
+      return false;
+    }
+    joinGroups(
+        call,
+        batches,
+        admission -> {
+          if (Outcomes.isRefusal(admission)) {
+            applyOnce(call, () -> admission);
+          } else {
+            enqueueMessages(call);
+          }
+        });
+    return true;
+  }
+
+  /**
+   * Runs {@code append}, which stores {@code batches}, unless one of their groups has been closed.
+   */
+  private void addOnce(Call call, List<NewBatch> batches, Supplier<Outcome> append) {
+    applyOnce(
+        call,
+        () ->
+            partition.groups.tryAddMessages(batches)
+                ? append.get()
+                : GroupRules.decideAdmission(GroupPhase.CLOSED));
+  }
+
+  /**
+   * Gets a catalog entry whose index limit covers the partition, or fails {@code call}. Only new
+   * messages create a deleted queue again; moved ones do not.
+   */
+  public void openPartition(String queue, boolean hasNewMessages, Call call, Runnable onOpened) {
+    if (partition.state.getClosedVersion() > 0) {
+      root.getStorage().counters().incrementCounter(Counter.PARTITION_REOPENS);
+    }
+    waitingCallCount++;
+    Command.Builder command =
+        Command.newBuilder().setQueue(partition.getQueue().toBuilder().setName(queue));
+    partition.sender.sendCommand(
+        RootId.CATALOG,
+        hasNewMessages
+            ? command.setOpenPartition(partition.getIndex())
+            : command.setExtendIndexLimit(partition.getIndex()),
+        partition.scope.guardCallback(
+            reply -> {
+              waitingCallCount--;
+              if (reply.hasFailure()) {
+                call.sendFailure(reply.getFailure());
+              } else {
+                onQueueEntry.accept(reply.getQueues(0));
+                onOpened.run();
+              }
+            }));
+  }
+
+  /** Stages batches if the layout has items. Null means that the caller must start again. */
+  public void locateBatches(
+      Call call, List<NewBatch> batches, Consumer<@Nullable List<LocatedBatch>> callback) {
+
+    if (partition.getRoutes().isPacked() || Iterables.any(batches, this::isPartOfSplit)) {
+      callback.accept(LocatedBatch.listInline(batches));
+    } else {
+      stager.stageBatches(
+          call, batches, located -> callback.accept(partition.mayStore(batches) ? located : null));
+    }
+  }
+
+  /** Returns the sequence number of the first message. */
+  public long appendBatches(List<LocatedBatch> batches) {
+    long firstSequence = appender.appendBatches(batches);
+    for (LocatedBatch located : batches) {
+      NewBatch batch = located.batch();
+      int share = Math.ceilDiv(batch.getMessageCount(), partition.getQueue().getPartitionCount());
+      load.recordBatch(
+          share < batch.getMessageCount() && mover.isSplitOnArrival(batch)
+              ? batch.toBuilder().setMessageCount(share).build()
+              : batch);
+    }
+    if (consumers.claimer.hasRemoteKeys() && consumers.countIdle() > 0) {
+      appender.closeBatch();
+    }
+    return firstSequence;
+  }
+
+  /** Acquires a single task's key for an idle consumer, while the task's item is being written. */
+  private boolean tryClaimWhileStaging(Call call) {
+    Command.Enqueue enqueue = call.getCommand().getEnqueue();
+    NewBatch batch = enqueue.getBatches(0);
+    boolean isEligible =
+        !partition.getRoutes().isPacked()
+            && enqueue.getBatchesCount() == 1
+            && batch.getMessageCount() == 1
+            && !enqueue.getCommonKey().isEmpty()
+            && batch.getDelayMs() == 0
+            && !QueueRoutes.hasOnePartition(partition.getQueue().getSettings())
+            && !consumers.claimer.isThrottled()
+            && !consumers.scheduler.blocked.isBusy(enqueue.getCommonKey());
+    Call consumer = isEligible ? consumers.pollIdleWaiter() : null;
+    if (consumer == null) {
+      return false;
+    }
+    appender.closeBatch();
+    long sequence = partition.allocateSequences(1);
+    EnqueuedBatches.DecodedMessage message =
+        new EnqueuedBatches.Reader(batch.getData(), 0).readMessage();
+    TakenMessage task =
+        message.toTaken(Payload.getDefaultInstance(), sequence, 0, batch.getTraits());
+    consumers.scheduler.blocked.lockKey(task.entry());
+    Runnable onPublished = consumers.claimer.startDelivery(consumer, List.of(task));
+    locateBatches(
+        call,
+        enqueue.getBatchesList(),
+        batches -> {
+          if (batches != null) {
+            addOnce(
+                call,
+                enqueue.getBatchesList(),
+                () -> {
+                  load.recordBatch(batch);
+                  partition.groups.countEvent(task.entry(), GroupEvent.ARRIVED);
+                  Payload payload = batches.getFirst().toPayload(batch.getData());
+                  partition.replaceDelivery(
+                      null,
+                      message
+                          .toTaken(
+                              payload,
+                              sequence,
+                              partition.getClusterTimeMillis(),
+                              batch.getTraits())
+                          .entry());
+                  return Outcome.newBuilder().setFirstSequence(sequence).build();
+                });
+          }
+          onPublished.run();
+          if (batches == null) {
+            enqueueMessages(call);
+          }
+        });
+    return true;
+  }
+
+  private void applyOnce(Call call, Supplier<Outcome> rule) {
+    Outcome outcome = root.getDeduplicator().applyOnce(call, rule);
+    if (outcome != null) {
+      root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
+    }
+  }
+}

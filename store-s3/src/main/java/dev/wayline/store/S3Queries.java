@@ -1,0 +1,30 @@
+package dev.wayline.store;
+
+import dev.wayline.transport.FutureStore;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+
+/** The requests of the probe and of {@code doctor} that only an S3 store has. */
+final class S3Queries {
+  private S3Queries() {}
+
+  /** As {@link S3ObjectStore#fetchMinioWriteQuorum}. */
+  static CompletableFuture<OptionalInt> fetchMinioWriteQuorum(FutureStore store, String name) {
+    return store.callAdapter(
+        S3ObjectStore.class,
+        (adapter, callback) -> adapter.fetchMinioWriteQuorum(name, callback),
+        OptionalInt.of(0));
+  }
+
+  /** As {@link S3ObjectStore#fetchWriteHeaders}. */
+  static CompletableFuture<Optional<HttpHeaders>> fetchWriteHeaders(
+      FutureStore store, String name) {
+    return store.callAdapter(
+        S3ObjectStore.class,
+        (adapter, callback) -> adapter.fetchWriteHeaders(name, callback),
+        Optional.of(EmptyHttpHeaders.INSTANCE));
+  }
+}
