@@ -28,18 +28,24 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [client-failover](decisions/client-failover.md) | 2027-01-08 | How the Java client tells a failed server from an idle one, without causing connection storms. |  |
 | [client-retries](decisions/client-retries.md) | 2027-01-08 | The Java client's retry budget and window, and what settles an attempt with an unknown outcome. |  |
 | [cold-start](decisions/cold-start.md) | 2027-01-08 | What compilation costs a server that starts under load, and the options for reducing it. |  |
+| [command-subreaper](decisions/command-subreaper.md) | 2027-01-10 | Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`. |  |
 | [committer](decisions/committer.md) | 2027-01-08 | Event loops own the roots, commands apply on arrival, and every reply waits for a CAS. |  |
+| [concurrent-ci](decisions/concurrent-ci.md) | 2027-01-10 | CI builds once and runs all suites together, under one slot for each core, and admits integration tests only while the load is low. |  |
 | [congestion-control](decisions/congestion-control.md) | 2027-01-08 | Each loop finds the rate that the store accepts with CUBIC, and paces a throttled prefix by itself. |  |
 | [connections](decisions/connections.md) | 2027-01-08 | Requests that wait in a paused server's sockets, the limit on connections, and connection storms. |  |
 | [consumer-matching](decisions/consumer-matching.md) | 2027-01-08 | How the coordinator sends consumers to partitions without oscillation. |  |
 | [credential-reload](decisions/credential-reload.md) | 2027-01-08 | Servers and clients load changed tokens and certificates without a restart. |  |
 | [damaged-values](decisions/damaged-values.md) | 2027-01-08 | A damaged inline value leaves its root readable, so that a holder can replace it. |  |
+| [duplicate-in-another-group](decisions/duplicate-in-another-group.md) | 2027-01-10 | A unique ID stores its message's group, replies list duplicates, and a duplicate that names another group fails its request. |  |
+| [ending-a-handlers-work](decisions/ending-a-handlers-work.md) | 2027-01-10 | After a task timeout or a grace period, the libraries keep renewing, kill the handler's subprocesses, wait for the rest, and end the process if a thread stays blocked. |  |
 | [evacuation](decisions/evacuation.md) | 2027-01-08 | How the cost and memory of copying live payloads out of mostly dead objects are bounded. |  |
 | [expiry-rule](decisions/expiry-rule.md) | 2027-01-08 | One rule delays a lease's expiry after any stall, in place of four mechanisms with thresholds. |  |
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
+| [group-failure](decisions/group-failure.md) | 2027-01-10 | A group with a removed message ends as failed, in the one commit that used to finish it, and passes that on to the groups that wait for it. |  |
 | [groups](decisions/groups.md) | 2027-01-08 | Detecting that a group has no message left, from counts in each partition and rounds of confirmation. |  |
 | [history-checker](decisions/history-checker.md) | 2027-01-08 | How the checker judges the promises from the clients' records alone, at the peak's rate. |  |
+| [inherited-group](decisions/inherited-group.md) | 2027-01-10 | The task's partition puts its group into the follow-ups at the hand-over, for 2 µs and no call. |  |
 | [inherited-roots](decisions/inherited-roots.md) | 2027-01-08 | A survivor that inherits more roots than its heap holds loads them in turn. |  |
 | [key-expiry](decisions/key-expiry.md) | 2027-01-08 | Which clock measures a key's idle time, how idle keys are found and removed, and how history is kept. |  |
 | [key-index](decisions/key-index.md) | 2027-01-08 | How key names are stored for sorted listings in each layout, and what that costs a cycle. |  |
@@ -47,12 +53,15 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [lease-suspension](decisions/lease-suspension.md) | 2027-01-08 | A client suspends a lease that lapses without a refusal, and loses it only once user code may have seen the lapse. |  |
 | [leaving-a-bad-server](decisions/leaving-a-bad-server.md) | 2027-01-08 | How both libraries leave a frozen or unready server behind a load balancer. |  |
 | [load-generator](decisions/load-generator.md) | 2027-01-08 | The design of the bench's generators, its measure of recovery and its search for the highest rate. |  |
+| [local-rollback-evidence](decisions/local-rollback-evidence.md) | 2027-01-10 | Each server records its witness on its own disk, and a starting server tests the records that it finds before it serves. |  |
 | [log-structured-roots](decisions/log-structured-roots.md) | 2027-01-08 | Shards, partitions and the catalog share one log-structured root, with one merge policy. | [paged-table](decisions/paged-table.md) (every entry in memory) |
 | [membership](decisions/membership.md) | 2027-01-08 | Routing while views disagree, broken links, a silent store and the failure timeout. |  |
+| [migration-of-old-buckets](decisions/migration-of-old-buckets.md) | 2027-01-10 | A starting server closes a bucket from before 0.4.0 with one CAS on a member list that no running server has changed, and one package holds all that reads older data. |  |
 | [order-and-limit](decisions/order-and-limit.md) | 2027-01-08 | A queue with `ordered_by_key` or `max_in_flight` has one partition; what that costs. |  |
 | [outage-time](decisions/outage-time.md) | 2027-01-08 | A root's clock stops while no server can commit, so that a store outage expires no lease. | [expiry-rule](decisions/expiry-rule.md) (its grace periods) |
 | [overlapping-next](decisions/overlapping-next.md) | 2027-01-08 | The `next` of a completion waits at its partition while the completion commits on the key. |  |
 | [owner-routing](decisions/owner-routing.md) | 2027-01-08 | Clients compute a root's owner and call it directly. |  |
+| [packages-and-names](decisions/packages-and-names.md) | 2027-01-10 | `queue` and `cluster` have layered subpackages, backup is a module, and internal metaphors have technical names. |  |
 | [paged-table](decisions/paged-table.md) | 2027-01-08 | Format 2 keeps free keys and waiting messages in paged rows, so that memory follows the work in progress. |  |
 | [partition-locality](decisions/partition-locality.md) | 2027-01-08 | A task, its key and its worker stay on one server, so that fewer commands are forwarded. |  |
 | [peer-links](decisions/peer-links.md) | 2027-01-08 | One connection to each peer, with frames that leave on a tick. |  |
@@ -63,10 +72,13 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [process-group-kill](decisions/process-group-kill.md) | 2027-01-08 | A watchdog process kills a command before its lease ends, even if the CLI is killed or frozen. |  |
 | [python-client](decisions/python-client.md) | 2027-01-08 | The Python client's transport, failure detection and renewals while a handler holds the GIL. |  |
 | [queue-design](decisions/queue-design.md) | 2027-01-08 | Batched items replace one object for each message; the figures of both. |  |
+| [receipt-nonce](decisions/receipt-nonce.md) | 2027-01-10 | A receipt carries a random number of the partition's load, so one that a rollback has undone settles nothing. |  |
 | [recovery](decisions/recovery.md) | 2027-01-08 | How `recover` takes effect although reads of `format` and `alarm` lag. |  |
+| [refusing-risky-stores](decisions/refusing-risky-stores.md) | 2027-01-10 | `init` and `doctor` need a flag for SeaweedFS and for a versioned bucket; everything that opens existing data only warns. |  |
 | [remaining-limits](decisions/remaining-limits.md) | 2027-01-08 | Documented limits that a server or a library could prevent, and the verdict on each. |  |
+| [request-id-scope](decisions/request-id-scope.md) | 2027-01-10 | Records name their operation, no ID is reserved in a second root, and only the catalog can refuse an operation on a whole queue as a conflict. |  |
 | [request-routing](decisions/request-routing.md) | 2027-01-08 | A retry finds its request record whatever the queue's partition count has become. |  |
-| [resumed-old-servers](decisions/resumed-old-servers.md) | 2027-01-08 | What a paused server of an older release can do when it resumes after an upgrade. |  |
+| [resumed-old-servers](decisions/resumed-old-servers.md) | 2027-01-08 | What a paused server of an older release can do when it resumes after an upgrade. | [migration-of-old-buckets](decisions/migration-of-old-buckets.md) |
 | [rollback-detection](decisions/rollback-detection.md) | 2027-01-08 | A running server detects that the store went back by rewriting a witness object. |  |
 | [s3-client](decisions/s3-client.md) | 2027-01-08 | Why Wayline has its own S3 client, with its CPU time against the AWS SDK's. |  |
 | [saturated-matching](decisions/saturated-matching.md) | 2027-01-08 | Matching consumers to partitions without spending a saturated server's CPU time on transfers. |  |
@@ -81,16 +93,22 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [slow-servers](decisions/slow-servers.md) | 2027-01-08 | A slow server judges itself, gives up its roots and sends its clients away. |  |
 | [spreading-backlogs](decisions/spreading-backlogs.md) | 2027-01-08 | Batches and backlogs move to other partitions exactly once, with their IDs. |  |
 | [status-page](decisions/status-page.md) | 2027-01-08 | Where the status page gets its history, and how the page and the runbook are tested. |  |
+| [store-date-header](decisions/store-date-header.md) | 2027-01-10 | A starting server checks its wall clock against the Date header of the store's responses, not against listings. |  |
 | [store-probe](decisions/store-probe.md) | 2027-01-08 | A starting server tests the store's conditional writes without trusting any read. |  |
 | [store-routing](decisions/store-routing.md) | 2027-01-08 | A server refuses a list of store endpoints that differs from the bucket's. |  |
 | [store-simulator](decisions/store-simulator.md) | 2027-01-08 | One store model serves the simulation and real processes, with a durable log for `wayline dev`. |  |
 | [sudden-load](decisions/sudden-load.md) | 2027-01-08 | What a new queue needed to survive 300,000 workers that start at one partition. |  |
+| [task-progress](decisions/task-progress.md) | 2027-01-10 | A key records which task wrote its intermediate checkpoint, so that only that message resumes from it. |  |
 | [task-protocol](decisions/task-protocol.md) | 2027-01-08 | The steps of a task across its key and its partition, and five changes to the first design. |  |
 | [tenant-flood](decisions/tenant-flood.md) | 2027-01-08 | Keeping one tenant's flood of enqueues from delaying the others. |  |
+| [time-floor](decisions/time-floor.md) | 2027-01-10 | Each load of a root starts its new tokens and sequence numbers above the time, so an undetected rollback repeats none. |  |
 | [unique-ids](decisions/unique-ids.md) | 2027-01-08 | Unique IDs are paged rows of a queue's first partition. |  |
 | [unsent-deliveries](decisions/unsent-deliveries.md) | 2027-01-08 | A delivery that reaches no consumer uses no attempt. |  |
+| [unsequenced-task-counts](decisions/unsequenced-task-counts.md) | 2027-01-10 | The sequencer counts its delayed arrivals, so no count pauses producers, and `ordered_by_key` cannot be turned on while a queue has messages. |  |
+| [update-queue-settings](decisions/update-queue-settings.md) | 2027-01-10 | The new operation `UpdateQueueSettings` keeps omitted settings, so a repeat is the same request and the clients read nothing first. |  |
 | [upgrade-cleanup](decisions/upgrade-cleanup.md) | 2027-01-08 | Cleanup and memory while format 1 is converted. |  |
 | [virtual-cpu](decisions/virtual-cpu.md) | 2027-01-08 | The job cycle's model charges CPU time on the virtual clock. |  |
+| [withheld-messages-flag](decisions/withheld-messages-flag.md) | 2027-01-10 | The reply has `has_withheld_messages`, and the partition no longer probes keys to prove that none of them has just become free. |  |
 | [witness-cost](decisions/witness-cost.md) | 2027-01-08 | A check of the witness takes one write, so that a quiet server's calls are not slowed. |  |
 
 ## Measurements
@@ -110,6 +128,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [overload-decline](measurements/overload-decline.md) | 2027-01-08 | An unsuccessful search, on small clusters, for the cause of the decline of twelve overloaded servers. |  |
 | [overload-trial](measurements/overload-trial.md) | 2027-01-09 | Whether holders keep their leases on twelve servers that share four CPUs. |  |
 | [postgres-comparison](measurements/postgres-comparison.md) | 2027-01-08 | The job cycle on PostgreSQL and on Wayline, with and without batches. |  |
+| [review-of-changed-tests-0-5](measurements/review-of-changed-tests-0-5.md) | 2027-01-10 | A review of each test and checker changed since 0.4.0 restored nine checks, none of which then found a bug, and left three gaps. |  |
 | [review](measurements/review.md) | 2027-01-08 | A model's review of changed fault tests, the S3 adapter, the transports and first use. |  |
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
@@ -131,7 +150,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cli-closed-output-abandons-next](bugs/cli/cli-closed-output-abandons-next.md) | 2027-01-09 | `work --json` abandoned a message when its output was closed |  |
 | [cli-closed-standard-input-crash](bugs/cli/cli-closed-standard-input-crash.md) | 2027-01-09 | The CLI crashed when its standard input was closed |  |
 | [cli-command-inherits-shell-options](bugs/cli/cli-command-inherits-shell-options.md) | 2027-01-09 | A guarded command inherited bash's privileged mode |  |
-| [cli-command-loses-variables](bugs/cli/cli-command-loses-variables.md) | 2027-01-09 | A command under `lease run` lost some of its environment |  |
+| [cli-command-loses-variables](bugs/cli/cli-command-loses-variables.md) | 2027-01-09 | A command under `lease run` lost some of its environment | [command-subreaper](decisions/command-subreaper.md) |
 | [cli-completion-state-unverified](bugs/cli/cli-completion-state-unverified.md) | 2027-01-09 | `queue complete` stored a checkpoint that was damaged in transit |  |
 | [cli-dangling-output-link](bugs/cli/cli-dangling-output-link.md) | 2027-01-09 | A job whose output was a dangling link was committed without it |  |
 | [cli-empty-input-replaces-state](bugs/cli/cli-empty-input-replaces-state.md) | 2027-01-09 | An empty pipe erased a checkpoint, and an empty key made a plain message |  |
@@ -140,7 +159,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cli-held-false-lists-all](bugs/cli/cli-held-false-lists-all.md) | 2027-01-09 | `key list --held=false` listed every key |  |
 | [cli-kill-order-after-pid-wrap](bugs/cli/cli-kill-order-after-pid-wrap.md) | 2027-01-09 | The CLI killed process groups in the wrong order after process IDs wrapped around |  |
 | [cli-nested-command-not-suspended](bugs/cli/cli-nested-command-not-suspended.md) | 2027-01-09 | The command of a nested `lease run` ran beside the outer key's next holder |  |
-| [cli-process-escapes-guards](bugs/cli/cli-process-escapes-guards.md) | 2027-01-09 | Open: a process of a command can outlive its lease |  |
+| [cli-process-escapes-guards](bugs/cli/cli-process-escapes-guards.md) | 2027-01-09 | Open: a process of a command can outlive its lease | [command-subreaper](decisions/command-subreaper.md) |
 | [cli-service-stop-kills-command](bugs/cli/cli-service-stop-kills-command.md) | 2027-01-09 | SIGTERM to every process of `work` killed the command and counted the attempt |  |
 | [cli-split-batch-reorders-tasks](bugs/cli/cli-split-batch-reorders-tasks.md) | 2027-01-09 | A split `enqueue-batch` reordered the tasks of a key |  |
 | [cli-state-repeat-exits-85](bugs/cli/cli-state-repeat-exits-85.md) | 2027-01-09 | The repeat of an unknown state write exited with 85 |  |
@@ -153,14 +172,15 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [launcher-replaces-variables](bugs/cli/launcher-replaces-variables.md) | 2027-01-09 | The launcher replaced exported variables |  |
 | [message-file-array-name](bugs/cli/message-file-array-name.md) | 2027-01-09 | A message file accepted `"key": [""]` |  |
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
+| [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. |  |
 | [worker-starts-task-after-stop](bugs/cli/worker-starts-task-after-stop.md) | 2027-01-09 | `work` and the Java worker started a task after their stop |  |
 
 ### cluster
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
-| [corrected-clock-shortens-delay](bugs/cluster/corrected-clock-shortens-delay.md) | 2027-01-09 | A slow clock that was corrected during a restart shortened delays |  |
-| [fast-clock-without-saved-time](bugs/cluster/fast-clock-without-saved-time.md) | 2027-01-09 | A fast wall clock ended delays in a bucket without a saved cluster time |  |
+| [corrected-clock-shortens-delay](bugs/cluster/corrected-clock-shortens-delay.md) | 2027-01-09 | A slow clock that was corrected during a restart shortened delays | [store-date-header](decisions/store-date-header.md) |
+| [fast-clock-without-saved-time](bugs/cluster/fast-clock-without-saved-time.md) | 2027-01-09 | A fast wall clock ended delays in a bucket without a saved cluster time | [store-date-header](decisions/store-date-header.md) |
 | [one-fast-clock-ends-delays](bugs/cluster/one-fast-clock-ends-delays.md) | 2027-01-09 | One server with a fast clock advanced a running cluster's time |  |
 | [refusal-hidden-by-stack-traces](bugs/cluster/refusal-hidden-by-stack-traces.md) | 2027-01-09 | Stack traces hid why a server had refused its bucket |  |
 | [replaced-forwards-follow-the-root](bugs/cluster/replaced-forwards-follow-the-root.md) | 2027-01-09 | Copies of a forward accumulated while views flapped |  |
@@ -169,7 +189,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [uncaught-exception-stops-root](bugs/cluster/uncaught-exception-stops-root.md) | 2027-01-09 | An exception outside a root's rules can stop the root |  |
 | [upgrade-stores-unknown-field](bugs/cluster/upgrade-stores-unknown-field.md) | 2027-01-09 | During the upgrade, a new server stored a field that 0.3.0 refuses |  |
 | [work-late-after-slower-start](bugs/cluster/work-late-after-slower-start.md) | 2027-01-09 | Work was more than 3 s late after a server's start |  |
-| [wrong-clock-shortens-delays](bugs/cluster/wrong-clock-shortens-delays.md) | 2027-01-09 | A restart with a wrong wall clock shortened delays |  |
+| [wrong-clock-shortens-delays](bugs/cluster/wrong-clock-shortens-delays.md) | 2027-01-09 | A restart with a wrong wall clock shortened delays | [store-date-header](decisions/store-date-header.md) |
 
 ### groups
 
@@ -203,7 +223,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [java-nack-lost-in-outage](bugs/java/java-nack-lost-in-outage.md) | 2027-01-09 | A failure lost its retry delay and error in an outage |  |
 | [java-proxy-status-reported-not-applied](bugs/java/java-proxy-status-reported-not-applied.md) | 2027-01-09 | The Java client took a proxy's HTTP status for a refusal |  |
 | [java-reconnection-delays-third-server](bugs/java/java-reconnection-delays-third-server.md) | 2027-01-09 | With two of three servers frozen, the Java client took up to 11 s to reach the third |  |
-| [java-repeated-update-conflicts](bugs/java/java-repeated-update-conflicts.md) | 2027-01-09 | The repeat of an applied `updateSettings` was refused as a conflict |  |
+| [java-repeated-update-conflicts](bugs/java/java-repeated-update-conflicts.md) | 2027-01-09 | The repeat of an applied `updateSettings` was refused as a conflict | [update-queue-settings](decisions/update-queue-settings.md) |
 | [java-retrying-proxy-duplicates](bugs/java/java-retrying-proxy-duplicates.md) | 2027-01-09 | A Java call could be applied twice behind a proxy that retries |  |
 | [java-rotated-token-fails-transfers](bugs/java/java-rotated-token-fails-transfers.md) | 2027-01-09 | A rotated bearer token broke the state transfers of a running Java client |  |
 | [java-slow-link-enqueue-never-ends](bugs/java/java-slow-link-enqueue-never-ends.md) | 2027-01-09 | A large request never arrived over a slow link |  |
@@ -295,6 +315,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [python-refused-ack-drops-next](bugs/python/python-refused-ack-drops-next.md) | 2027-01-09 | A refused ack made the Python worker discard the next message |  |
 | [python-retried-wait-times-out](bugs/python/python-retried-wait-times-out.md) | 2027-01-09 | With a short `timeout`, the loss of one server failed unlimited waits |  |
 | [python-retrying-proxy-duplicates-enqueue](bugs/python/python-retrying-proxy-duplicates-enqueue.md) | 2027-01-09 | One Python enqueue added two messages behind a retrying proxy |  |
+| [python-returned-follow-ups-dropped](bugs/python/python-returned-follow-ups-dropped.md) | 2027-01-10 | Returned follow-ups are enqueued, and another result that may hold one fails the attempt with a `TypeError`. |  |
 | [python-setuid-fails-shutdown](bugs/python/python-setuid-fails-shutdown.md) | 2027-01-09 | A Python worker that had called `os.setuid` failed at shutdown |  |
 | [python-signal-handler-write-deadlock](bugs/python/python-signal-handler-write-deadlock.md) | 2027-01-09 | `write_state` in a signal handler deadlocked |  |
 | [python-silent-server-probes](bugs/python/python-silent-server-probes.md) | 2027-01-09 | The Python client waited 6 s, not 3, for a silent server that had failed before |  |
@@ -318,13 +339,14 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [damaged-retry-blocks-others](bugs/queues/damaged-retry-blocks-others.md) | 2027-01-09 | One damaged message that was retried stopped intact ones |  |
 | [damaged-run-delays-ordered-keys](bugs/queues/damaged-run-delays-ordered-keys.md) | 2027-01-09 | A damaged run limited each intact ordered key to one task a second |  |
 | [damaged-run-stops-conversion](bugs/queues/damaged-run-stops-conversion.md) | 2027-01-09 | A damaged message stopped the conversion of an ordered queue |  |
+| [dead-letter-omits-cause](bugs/queues/dead-letter-omits-cause.md) | 2027-01-10 | The libraries now store every cause before the stacks, and the server explains a last attempt that had no error. |  |
 | [delete-messages-hangs](bugs/queues/delete-messages-hangs.md) | 2027-01-09 | `DeleteMessages` never finished beside a message whose delay had ended |  |
 | [deleted-queue-listing-not-found](bugs/queues/deleted-queue-listing-not-found.md) | 2027-01-09 | `ListMessages` denied a deleted queue that `GetQueue` reported |  |
 | [due-messages-counted-as-delayed](bugs/queues/due-messages-counted-as-delayed.md) | 2027-01-09 | Ready messages were counted as delayed while they moved |  |
 | [empty-dequeue-after-cancel](bugs/queues/empty-dequeue-after-cancel.md) | 2027-01-09 | A dequeue was empty after a group's cancellation |  |
-| [empty-dequeue-after-completion](bugs/queues/empty-dequeue-after-completion.md) | 2027-01-09 | A dequeue right after a completion was empty |  |
+| [empty-dequeue-after-completion](bugs/queues/empty-dequeue-after-completion.md) | 2027-01-09 | A dequeue right after a completion was empty | [withheld-messages-flag](decisions/withheld-messages-flag.md) |
 | [empty-dequeue-after-failed-read](bugs/queues/empty-dequeue-after-failed-read.md) | 2027-01-09 | A dequeue was empty after a failed read |  |
-| [empty-dequeue-after-release](bugs/queues/empty-dequeue-after-release.md) | 2027-01-09 | A dequeue right after the release of a task's key is empty (open) |  |
+| [empty-dequeue-after-release](bugs/queues/empty-dequeue-after-release.md) | 2027-01-09 | A dequeue right after the release of a task's key is empty (open) | [withheld-messages-flag](decisions/withheld-messages-flag.md) |
 | [empty-dequeue-after-shrink](bugs/queues/empty-dequeue-after-shrink.md) | 2027-01-09 | A retired partition answered for the whole queue |  |
 | [empty-dequeue-after-shutdown-or-disconnection](bugs/queues/empty-dequeue-after-shutdown-or-disconnection.md) | 2027-01-09 | A shutdown or a broken connection made dequeues empty |  |
 | [empty-dequeue-at-lock-limit](bugs/queues/empty-dequeue-at-lock-limit.md) | 2027-01-09 | An ordered queue at its limit of key locks answered as empty |  |
@@ -342,6 +364,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [key-checks-starve-priorities](bugs/queues/key-checks-starve-priorities.md) | 2027-01-09 | Tasks of held keys starved the lower priorities |  |
 | [key-head-overtakes-upgraded-task](bugs/queues/key-head-overtakes-upgraded-task.md) | 2027-01-09 | A high-priority task overtook its key's task from before the upgrade |  |
 | [listing-omits-moves-of-closed-partition](bugs/queues/listing-omits-moves-of-closed-partition.md) | 2027-01-09 | A listing omitted the messages that had left a closed partition |  |
+| [long-polls-fail-during-moves](bugs/queues/long-polls-fail-during-moves.md) | 2027-01-10 | The proof of emptiness needed a moment at which no partition had a move in progress, and a busy `packed` queue has none. |  |
 | [nacked-task-survives-purge](bugs/queues/nacked-task-survives-purge.md) | 2027-01-09 | A task whose nack had succeeded survived a later purge |  |
 | [next-starves-partition](bugs/queues/next-starves-partition.md) | 2027-01-09 | A consumer that ignored the hint of `next` starved a partition |  |
 | [oldest-age-after-nack](bugs/queues/oldest-age-after-nack.md) | 2027-01-09 | `oldest_age_ms` omitted a message that was retried after a newer one |  |
@@ -357,6 +380,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [probes-postpone-follow-up](bugs/queues/probes-postpone-follow-up.md) | 2027-01-09 | Repeated probes withheld a crashed server's follow-up |  |
 | [ready-listing-omits-woken-tasks](bugs/queues/ready-listing-omits-woken-tasks.md) | 2027-01-09 | The first listing after a failover omitted ready tasks |  |
 | [receipt-of-other-queue](bugs/queues/receipt-of-other-queue.md) | 2027-01-09 | A receipt acknowledged a message of another queue |  |
+| [refunds-inflate-backoff](bugs/queues/refunds-inflate-backoff.md) | 2027-01-10 | A delivery now has `uncounted_attempts`, which every client subtracts from `attempt` for its backoff. |  |
 | [refused-dequeue-ignores-timeout](bugs/queues/refused-dequeue-ignores-timeout.md) | 2027-01-09 | A refused dequeue ran 5 minutes past its timeout |  |
 | [refused-task-spends-credits](bugs/queues/refused-task-spends-credits.md) | 2027-01-09 | Tasks of held keys spent their priority's credits |  |
 | [released-task-survives-purge](bugs/queues/released-task-survives-purge.md) | 2027-01-09 | A task whose lease had been released survived a later purge |  |
@@ -367,7 +391,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [unavailable-keys-use-quota](bugs/queues/unavailable-keys-use-quota.md) | 2027-01-09 | Tasks with unavailable keys stopped a queue with `max_in_flight` |  |
 | [unconfirmed-empty-dequeue](bugs/queues/unconfirmed-empty-dequeue.md) | 2027-01-09 | A dequeue was answered as empty while messages were ready |  |
 | [undelivered-attempt-of-next](bugs/queues/undelivered-attempt-of-next.md) | 2027-01-09 | The `next` of a refused completion used an attempt, or hid a task |  |
-| [unsequenced-tasks-count-as-ready](bugs/queues/unsequenced-tasks-count-as-ready.md) | 2027-01-09 | A busy ordered queue counted delayed and blocked tasks as ready |  |
+| [unsequenced-tasks-count-as-ready](bugs/queues/unsequenced-tasks-count-as-ready.md) | 2027-01-09 | A busy ordered queue counted delayed and blocked tasks as ready | [unsequenced-task-counts](decisions/unsequenced-task-counts.md) |
 | [wide-completion-refused](bugs/queues/wide-completion-refused.md) | 2027-01-09 | A full server refused completions with follow-ups to many queues |  |
 
 ### recovery
@@ -385,9 +409,11 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [damaged-counter-blocks-restore](bugs/recovery/damaged-counter-blocks-restore.md) | 2027-01-09 | A damaged restore counter made an intact backup unusable |  |
 | [data-endpoint-rollback-undetected](bugs/recovery/data-endpoint-rollback-undetected.md) | 2027-01-09 | A lone server missed the rollback of an endpoint that took only data objects |  |
 | [empty-endpoint-recovery-unusable](bugs/recovery/empty-endpoint-recovery-unusable.md) | 2027-01-09 | `recover` put roots in service that could never load |  |
-| [fast-clock-after-restore](bugs/recovery/fast-clock-after-restore.md) | 2027-01-09 | A fast wall clock at the first start of a restored bucket ends delays (open) |  |
+| [fast-clock-after-restore](bugs/recovery/fast-clock-after-restore.md) | 2027-01-09 | A fast wall clock at the first start of a restored bucket ends delays (open) | [store-date-header](decisions/store-date-header.md) |
 | [hedge-drops-witness-tag](bugs/recovery/hedge-drops-witness-tag.md) | 2027-01-09 | A hedge's rejection dropped the witness's tag |  |
-| [init-hides-roots](bugs/recovery/init-hides-roots.md) | 2027-01-09 | `init` gave a prefix with roots another layout |  |
+| [index-reset-on-one-endpoint](bugs/recovery/index-reset-on-one-endpoint.md) | 2027-01-10 | `recover` now resets the key index on any number of endpoints. |  |
+| [init-hides-roots](bugs/recovery/init-hides-roots.md) | 2027-01-09 | `init` gave a prefix with roots another layout | [init-with-too-many-shards](bugs/recovery/init-with-too-many-shards.md) |
+| [init-with-too-many-shards](bugs/recovery/init-with-too-many-shards.md) | 2027-01-10 | A shard stores its bucket's shard count, and `init` refuses another. |  |
 | [lagging-reads-suppress-alarm](bugs/recovery/lagging-reads-suppress-alarm.md) | 2027-01-09 | With lagging reads, a proved rollback raised no alarm |  |
 | [lost-endpoint-refuses-healthy-keys](bugs/recovery/lost-endpoint-refuses-healthy-keys.md) | 2027-01-09 | The loss of the first store endpoint made idle servers refuse every key |  |
 | [lost-object-prevents-layout-change](bugs/recovery/lost-object-prevents-layout-change.md) | 2027-01-09 | A backup did not report lost objects, and could not be restored in another layout |  |
@@ -398,7 +424,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [receipt-of-other-restore](bugs/recovery/receipt-of-other-restore.md) | 2027-01-09 | A receipt from the restore of one backup was valid in the restore of another |  |
 | [receipt-without-generation](bugs/recovery/receipt-without-generation.md) | 2027-01-09 | A receipt without a generation was accepted after a recovery |  |
 | [recover-keeps-lost-history-count](bugs/recovery/recover-keeps-lost-history-count.md) | 2027-01-09 | After a recovery, keys followed a lost policy |  |
-| [recover-leaves-keys-unlisted](bugs/recovery/recover-leaves-keys-unlisted.md) | 2027-01-09 | Listings omitted keys that had survived the loss of an endpoint |  |
+| [recover-leaves-keys-unlisted](bugs/recovery/recover-leaves-keys-unlisted.md) | 2027-01-09 | Listings omitted keys that had survived the loss of an endpoint | [index-reset-on-one-endpoint](bugs/recovery/index-reset-on-one-endpoint.md) |
 | [recover-misses-lost-objects](bugs/recovery/recover-misses-lost-objects.md) | 2027-01-09 | `recover` checked no references on a single endpoint |  |
 | [recover-misses-running-server](bugs/recovery/recover-misses-running-server.md) | 2027-01-09 | `recover` missed a server that had just started |  |
 | [recover-skips-format-1-fence](bugs/recovery/recover-skips-format-1-fence.md) | 2027-01-09 | `recover` upgraded a bucket of 0.1.0 without its checks |  |
@@ -419,9 +445,10 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [rollback-without-outage-served](bugs/recovery/rollback-without-outage-served.md) | 2027-01-09 | A busy server served a store that went back without an outage |  |
 | [second-recovery-repeats-tokens](bugs/recovery/second-recovery-repeats-tokens.md) | 2027-01-09 | Recoveries of two copies of one bucket repeated fencing tokens |  |
 | [second-restore-repeats-tokens](bugs/recovery/second-restore-repeats-tokens.md) | 2027-01-09 | A second restore of one backup repeated fencing tokens |  |
+| [stale-manifest-hides-backup](bugs/recovery/stale-manifest-hides-backup.md) | 2027-01-10 | `restore` no longer believes one read of a missing or unfinished manifest. |  |
 | [stale-witness-stalls-server](bugs/recovery/stale-witness-stalls-server.md) | 2027-01-09 | A lost tag of the witness stalls a server's commits |  |
 | [throttled-witness-prefix](bugs/recovery/throttled-witness-prefix.md) | 2027-01-09 | Throttling of the witnesses' prefix stalls calls on every prefix |  |
-| [undetected-rollback](bugs/recovery/undetected-rollback.md) | 2027-01-09 | Rollbacks that no witness shows |  |
+| [undetected-rollback](bugs/recovery/undetected-rollback.md) | 2027-01-09 | Rollbacks that no witness shows | [local-rollback-evidence](decisions/local-rollback-evidence.md); [time-floor](decisions/time-floor.md) |
 | [unreadable-object-blocks-recover](bugs/recovery/unreadable-object-blocks-recover.md) | 2027-01-09 | One unreadable object blocked `recover` |  |
 | [watcher-keeps-lost-version](bugs/recovery/watcher-keeps-lost-version.md) | 2027-01-09 | A watcher kept a state that a restore had lost |  |
 | [witnesses-accumulate](bugs/recovery/witnesses-accumulate.md) | 2027-01-09 | Each server start leaves objects for ever |  |
@@ -431,15 +458,16 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [denial-through-a-proxy](bugs/requests/denial-through-a-proxy.md) | 2027-01-10 | A write's `PERMISSION_DENIED` through a proxy is an unknown outcome that keeps its code, and an option covers proxies that cannot be detected. |  |
 | [purge-retry-across-upgrade](bugs/requests/purge-retry-across-upgrade.md) | 2027-01-09 | The retry of a purge across the upgrade from 0.1.0 deleted later messages |  |
 | [refusal-then-applied](bugs/requests/refusal-then-applied.md) | 2027-01-09 | A copy of a refused request was applied |  |
-| [refused-purge-deletes](bugs/requests/refused-purge-deletes.md) | 2027-01-09 | A purge that was refused as not applied deleted messages |  |
+| [refused-purge-deletes](bugs/requests/refused-purge-deletes.md) | 2027-01-09 | A purge that was refused as not applied deleted messages | [request-id-scope](decisions/request-id-scope.md) |
 | [replay-with-other-condition](bugs/requests/replay-with-other-condition.md) | 2027-01-09 | A replayed refusal named a condition that was true |  |
 | [replayed-receipt-across-upgrade](bugs/requests/replayed-receipt-across-upgrade.md) | 2027-01-09 | A retry across an upgrade returned another receipt |  |
 | [request-records-refuse-new-work](bugs/requests/request-records-refuse-new-work.md) | 2027-01-09 | Request records alone refused nearly all new work |  |
 | [requests-of-old-releases](bugs/requests/requests-of-old-releases.md) | 2027-01-09 | Two wrong answers that earlier releases cause |  |
 | [retrying-proxy-hides-applied-call](bugs/requests/retrying-proxy-hides-applied-call.md) | 2027-01-09 | Behind a proxy that retries, an applied call is reported as not applied |  |
-| [reused-id-other-partition](bugs/requests/reused-id-other-partition.md) | 2027-01-09 | One generated request ID added two messages |  |
+| [reused-id-other-partition](bugs/requests/reused-id-other-partition.md) | 2027-01-09 | One generated request ID added two messages | [request-id-scope](decisions/request-id-scope.md) |
 | [second-commit-orphans-call](bugs/requests/second-commit-orphans-call.md) | 2027-01-09 | A handover between a release's two commits left it unanswered |  |
 | [slow-upload-outcome](bugs/requests/slow-upload-outcome.md) | 2027-01-09 | An upload that outlasted the request records got a wrong outcome |  |
 | [unrecorded-hint](bugs/requests/unrecorded-hint.md) | 2027-01-09 | A hint from a full partition's window was no result |  |
@@ -510,3 +538,4 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [page-token-names-foreign-queue](bugs/transport/page-token-names-foreign-queue.md) | 2027-01-09 | A page token revealed a foreign queue's name |  |
 | [peer-frames-unauthenticated](bugs/transport/peer-frames-unauthenticated.md) | 2027-01-09 | Peer frames without TLS were unauthenticated |  |
 | [removed-token-on-open-stream](bugs/transport/removed-token-on-open-stream.md) | 2027-01-09 | A removed bearer token kept working on an open stream |  |
+| [zero-becomes-default](bugs/transport/zero-becomes-default.md) | 2027-01-10 | Fields whose zero cannot be honoured now have presence, and the gateway refuses a stated zero. |  |

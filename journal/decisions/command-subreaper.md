@@ -2,7 +2,7 @@
 
 - Date: 2027-01-10
 - Summary: Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`.
-- Supersedes: process-escapes-guards.md, command-loses-variables.md
+- Supersedes: cli-process-escapes-guards.md, cli-command-loses-variables.md
 
 ## Problem
 

@@ -5,7 +5,7 @@
 
 ## Problem
 
-`queue` had 56 classes in one package, so nothing said which part may use which. Backup, 3,000 lines that need only the `ObjectStore` port, was inside the S3 adapter, and the server took its event loops from that adapter too.
+`queue` had 58 classes in one package, so nothing said which part may use which. Backup, 3,000 lines that need only the `ObjectStore` port, was inside the S3 adapter, and the server took its event loops from that adapter too.
 Several names needed the code to explain them, and `LaneContext.getWallMillis` returned the cluster time.
 
 ## Names
