@@ -121,6 +121,12 @@ public final class GroupCountsTable {
     return groupCounts != null && !groupCounts.predatesRecovery;
   }
 
+  /** Returns whether {@code member} has counts of {@code group} from before a recovery. */
+  public boolean predatesRecovery(PartitionRef member, String group) {
+    GroupCounts groupCounts = getCountsByGroup(member).get(group);
+    return groupCounts != null && groupCounts.predatesRecovery;
+  }
+
   /** Returns whether the follow-ups of the tasks of {@code group} join it by default. */
   public boolean isInherited(PartitionRef member, String group) {
     GroupCounts groupCounts = getCountsByGroup(member).get(group);

@@ -35,6 +35,7 @@ final class GroupLifetimeTest {
   private static final String GROUP = "night";
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+  private final GroupScript groups = new GroupScript(script);
 
   @Test
   void cancelledGroupGetsNoDeliveryFromAGroupThatFinishesAfterTheRetention()
@@ -71,25 +72,7 @@ final class GroupLifetimeTest {
     enqueueMessage(GROUP);
     script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
     enqueueMessage(GROUP);
-    script.scheduler.runForMillis(2_000);
-    script.cluster.killAllServers();
-    script.scheduler.runForMillis(5_000);
-    if (isGroupRootLost) {
-      String groupRootName =
-          ObjectNames.getRootName(GroupIds.getGroupRoot(script.cluster.getFormat(), GROUP));
-      script.cluster.getBucket().disableChecks();
-      script
-          .cluster
-          .getStore()
-          .submitRequest(
-              "operator",
-              new StoreRequest.Delete(List.of(groupRootName)),
-              script.scheduler,
-              _ -> {});
-    }
-    RecoveryRun recovery = new RecoveryRun(script.simulation);
-    recovery.recoverBucket(RollbackRun.HEALTHY);
-    recovery.restartServers();
+    recoverBucket(isGroupRootLost);
 
     sendCall(CreateGroupRequest.newBuilder().setGroup(GROUP));
     enqueueMessage(GROUP);
@@ -144,6 +127,63 @@ final class GroupLifetimeTest {
     assertThat(bodies).hasSize(laterCount);
     assertThat(status.getState()).isEqualTo("failed");
     assertThat(status.getReason()).contains("rollback");
+  }
+
+  @Test
+  void lostGroupThatIsCreatedAgainWithOnlyDuplicatesWaitsForTheirOriginals() {
+    groups.sendCall(groups.newPlainGroup(GROUP));
+    groups.enqueueTasks(GROUP, "a");
+    recoverBucket(true);
+
+    repeatRun();
+
+    assertThat(groups.getStatus(GROUP))
+        .returns("closed", GroupStatus::getState)
+        .returns(1L, GroupStatus::getPendingCount);
+    groups.completeTask(groups.dequeueTask());
+    assertThat(groups.drainQueue(GroupScript.REPORTS)).hasSize(1);
+  }
+
+  @Test
+  void lostGroupThatIsCreatedAgainWaitsForItsMessagesInOtherQueues() {
+    groups.sendCall(groups.newPlainGroup(GROUP));
+    groups.enqueueTasks(GROUP, "a");
+    groups.completeTask(groups.dequeueTask(), groups.newFollowUp("children"));
+    recoverBucket(true);
+
+    repeatRun();
+
+    String state = groups.getStatus(GROUP).getState();
+    assertThat(groups.drainQueue("children")).hasSize(1);
+    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+  }
+
+  private void repeatRun() {
+    groups.sendCall(groups.newPlainGroup(GROUP));
+    assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
+    groups.closeGroup(GROUP);
+  }
+
+  private void recoverBucket(boolean isGroupRootLost) {
+    script.scheduler.runForMillis(2_000);
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(5_000);
+    if (isGroupRootLost) {
+      String groupRootName =
+          ObjectNames.getRootName(GroupIds.getGroupRoot(script.cluster.getFormat(), GROUP));
+      script.cluster.getBucket().disableChecks();
+      script
+          .cluster
+          .getStore()
+          .submitRequest(
+              "operator",
+              new StoreRequest.Delete(List.of(groupRootName)),
+              script.scheduler,
+              _ -> {});
+    }
+    RecoveryRun recovery = new RecoveryRun(script.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
   }
 
   private void enqueueMessage(String group) {

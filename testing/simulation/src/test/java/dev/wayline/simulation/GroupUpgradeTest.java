@@ -4,6 +4,7 @@ import static dev.wayline.simulation.GroupScript.REPORTS;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
@@ -12,8 +13,14 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.Row;
+import dev.wayline.core.table.StoredRows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -112,6 +119,67 @@ final class GroupUpgradeTest {
     assertRefusal("new rerun");
     assertRefusal("absent");
     assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
+  }
+
+  @Test
+  void olderUniqueIdIsRefusedInAnOlderGroupWithItsOwnMessages() {
+    groups.enqueueTasks(GROUP, "a");
+    groups.sendCall(groups.newPlainGroup("other"));
+    groups.enqueueTasks("other", "b");
+    upgradeServers();
+
+    Response response = groups.enqueueTasks("other", "a");
+
+    KnownIssue.expectFailure(
+        () -> assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT));
+  }
+
+  @Test
+  void groupDoesNotFinishAfterARecoveryBelowLevel4() {
+    groups.enqueueTasks(GROUP, "");
+    groups.closeGroup(GROUP);
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(5_000);
+    RecoveryRun recovery = new RecoveryRun(script.simulation);
+    recovery.recoverBucket(RollbackRun.HEALTHY);
+    recovery.restartServers();
+    upgradeServers();
+
+    groups.completeTask(groups.dequeueTask());
+
+    String state = groups.getStatus(GROUP).getState();
+    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+  }
+
+  @Test
+  void stageDoesNotFinishAfterRelease04HasCancelledItsEarlierStage() throws CorruptObjectException {
+    groups.sendCall(
+        CreateGroupRequest.newBuilder()
+            .setGroup("extract")
+            .addFollowUps(groups.newFollowUp(QUEUE).setGroup(GROUP)));
+    groups.cancelGroup("extract");
+    assertThat(groups.getStatus(GROUP).getRemovedCount()).isEqualTo(1);
+    script.rewriteRoots(GroupUpgradeTest::clearMessageCounts);
+    upgradeServers();
+
+    groups.closeGroup(GROUP);
+
+    String state = groups.getStatus(GROUP).getState();
+    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+  }
+
+  /** A cancel on 0.4.0 ends the stage's reservation without counting a removed message. */
+  private static void clearMessageCounts(RootVersion.Builder version) {
+    List<Row> rows = StoredRows.listInlineRows(version.getResident());
+    for (int index = 0; index < rows.size(); index++) {
+      Entry.Builder entry = rows.get(index).getEntry().toBuilder();
+      if (entry.hasMemberCounts()) {
+        ByteString row = version.getResident().getRows(index);
+        ByteString key = row.substring(0, row.size() - entry.build().getSerializedSize());
+        entry.getMemberCountsBuilder().getCountsBuilder().clearAddedCount().clearRemovedCount();
+        version.getResidentBuilder().setRows(index, key.concat(entry.build().toByteString()));
+      }
+    }
   }
 
   private void assertRefusal(String group) {

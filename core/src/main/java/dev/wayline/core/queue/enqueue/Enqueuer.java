@@ -135,7 +135,7 @@ public final class Enqueuer {
   /**
    * The messages are stored inline, because no other enqueue may run between lookup and commit.
    *
-   * @param excludedGroups null until an ID without a stored group has required them
+   * @param excludedGroups null until a duplicate has required a join
    */
   private void appendUniqueMessages(Call call, @Nullable Set<String> excludedGroups) {
     UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
@@ -148,7 +148,7 @@ public final class Enqueuer {
     ids.selectNewBatches(
         call,
         batches -> {
-          Set<String> groups = ids.listGroupsOfOlderIds();
+          Set<String> groups = ids.listGroupsToJoin();
           if (excludedGroups == null && !groups.isEmpty()) {
             partition.groups.findGroupsWithoutOlderMessages(
                 groups,

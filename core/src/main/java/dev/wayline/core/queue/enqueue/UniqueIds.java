@@ -67,13 +67,19 @@ final class UniqueIds {
         onFailure);
   }
 
-  /** Returns the groups of the duplicates whose IDs were stored without a group. */
-  Set<String> listGroupsOfOlderIds() {
+  /**
+   * Returns the groups of the duplicates whose IDs were stored without a group, and those that a
+   * rollback may have lost: a new group of that name waits for the originals only after a join.
+   */
+  Set<String> listGroupsToJoin() {
     Set<String> groups = new LinkedHashSet<>(0);
     for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
       Entry row = retained.findRow(toRowKey(id));
-      if (row != null && !row.hasOriginalGroup() && !getGroup(id).isEmpty()) {
-        groups.add(getGroup(id));
+      String group = getGroup(id);
+      if (row != null
+          && !group.isEmpty()
+          && (!row.hasOriginalGroup() || accounting.predatesRecovery(group))) {
+        groups.add(group);
       }
     }
     return groups;

@@ -60,6 +60,11 @@ public final class GroupAccounting {
         || Iterables.all(groups, group -> groupCountsTable.hasJoined(member.get(), group));
   }
 
+  /** See {@link GroupCountsTable#predatesRecovery}. */
+  public boolean predatesRecovery(String group) {
+    return groupCountsTable.predatesRecovery(member.get(), group);
+  }
+
   /** See {@link GroupCountsTable#joinGroups}. */
   public void joinGroups(
       Collection<String> groups, Consumer<Outcome> onJoined, Consumer<Failure> onFailure) {
