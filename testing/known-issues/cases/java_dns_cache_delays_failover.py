@@ -35,7 +35,10 @@ def run_across_address_change(deployment: Deployment, command: list[str], flags:
     with socket.create_server((OLD_ADDRESS, BASE_PORT)) as old_server:
         old_server.settimeout(120)
         options = f"-Djdk.net.hosts.file={hosts_file} {flags}"
-        process = deployment.start_process(command, "client.log", JAVA_TOOL_OPTIONS=options)
+        # The CLI reads only WAYLINE_JAVA_OPTS, and a plain JVM only JAVA_TOOL_OPTIONS.
+        process = deployment.start_process(
+            command, "client.log", JAVA_TOOL_OPTIONS=options, WAYLINE_JAVA_OPTS=options
+        )
         old_server.accept()[0].close()
     hosts_file.write_text("127.0.0.1 wayline.test\n")
     return process.wait(120)

@@ -3,7 +3,7 @@ package dev.wayline.cli;
 import static dev.wayline.api.v1.Request.OperationCase.DEQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.ENQUEUE;
 import static dev.wayline.api.v1.Request.OperationCase.GET_LEASE;
-import static dev.wayline.api.v1.Request.OperationCase.GET_QUEUE;
+import static dev.wayline.api.v1.Request.OperationCase.UPDATE_QUEUE_SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
@@ -38,13 +38,20 @@ class ExitStatusTest extends CommandTestBase {
     "state put key value --token 1,UNAVAILABLE",
     "state put key value --token 1 --expected-version 0,UNAVAILABLE",
     "state delete key --token 1,OVERLOADED",
-    "state delete key --token 1,UNAUTHENTICATED",
-    "queue configure q --max-attempts 1,UNAUTHENTICATED"
+    "state delete key --token 1,UNAUTHENTICATED"
   })
   void repeatWhoseReadFailsStaysUnknown(String command, FailureCode code) throws IOException {
     handlers.put(GET_LEASE, _ -> createFailure(code));
-    handlers.put(GET_QUEUE, _ -> createFailure(code));
+    assertOnlyTheRepeatIsUnknown(command);
+  }
 
+  @Test
+  void repeatedConfigureThatIsRefusedStaysUnknown() throws IOException {
+    handlers.put(UPDATE_QUEUE_SETTINGS, _ -> createFailure(FailureCode.UNAUTHENTICATED));
+    assertOnlyTheRepeatIsUnknown("queue configure q --max-attempts 1");
+  }
+
+  private void assertOnlyTheRepeatIsUnknown(String command) throws IOException {
     assertThat(runCommand(command, "--timeout=300ms", "--request-id=sent-before")).isEqualTo(86);
     assertThat(errors.toString()).endsWith(" --request-id=sent-before\n");
     assertThat(runCommand(command, "--timeout=300ms")).isIn(84, 85);

@@ -56,9 +56,14 @@ class PackagingTest {
     DevCluster.start(shell, "wayline");
     // With AOTMode=on, the JVM fails unless the launcher has recorded a usable class cache.
     shell.setVariable("WAYLINE_JAVA_OPTS", "-XX:AOTMode=on");
+    // The command's parent is its guard process, whose parent is the JVM.
     assertThat(
             shell.runScript(
-                "wayline work queue --max-messages 1 -- sh -c 'cat $WAYLINE_STATE_FILE - /proc/$PPID/cmdline'"))
+                """
+                wayline work queue --max-messages 1 -- sh -c '
+                  read -r _ _ _ jvm_id _ </proc/$PPID/stat
+                  cat $WAYLINE_STATE_FILE - /proc/$jvm_id/cmdline'
+                """))
         .startsWith("saved\nbody")
         .contains("-XX:AOTCache=");
   }

@@ -183,7 +183,12 @@ class RunbookTest {
     shell.runScript(
         "wayline lease release users/7 --token "
             + findGroup("owner: successor\ntoken: (\\d+)", runNextBlock()));
-    writeJob("kill -STOP $PPID; sleep 3; kill -CONT $PPID; echo saved >$WAYLINE_NEW_STATE_FILE");
+    // The job's parent is its guard process, whose parent is the JVM that renews the lease.
+    writeJob(
+        """
+        read -r _ _ _ jvm_id _ </proc/$PPID/stat
+        kill -STOP $jvm_id && sleep 3 && kill -CONT $jvm_id && echo saved >$WAYLINE_NEW_STATE_FILE
+        """);
     runNextBlock();
     assertThat(shell.runScript("wayline state get users/7")).isEqualTo("saved");
   }

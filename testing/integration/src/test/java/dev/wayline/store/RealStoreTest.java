@@ -33,6 +33,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -236,11 +237,17 @@ final class RealStoreTest {
 
   @Test
   void doctorAcceptsTheStoreAndLeavesNoObjects() {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("--json", "--store", storeUrl, "--store-endpoint", process.getEndpointUrl()));
+    if (kind == StoreProcess.Kind.SEAWEEDFS_4_18) {
+      arguments.add("--allow-unsynced-store");
+    }
     StringWriter output = new StringWriter();
     int exitCode =
         new CommandLine(new DoctorCommand())
             .setOut(new PrintWriter(output))
-            .execute("--json", "--store", storeUrl, "--store-endpoint", process.getEndpointUrl());
+            .execute(arguments.toArray(String[]::new));
 
     assertThat(exitCode).as(output.toString()).isZero();
     JsonObject report = JsonParser.parseString(output.toString()).getAsJsonObject();
