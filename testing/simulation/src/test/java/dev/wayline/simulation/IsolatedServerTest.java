@@ -194,6 +194,19 @@ final class IsolatedServerTest {
     KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
   }
 
+  @Test
+  void holderKeepsItsLeaseThroughARunningServerWhileReadsLag() {
+    holderAddress = addresses.getFirst();
+    acquireKeyAndIsolateServer();
+    script.scheduler.runForMillis(4_000);
+    script.cluster.getStore().setFaults(RollbackRun.HEALTHY.withFixedReadLag(8_000));
+    holderAddress = addresses.getLast();
+
+    script.scheduler.runUntil(() -> hasExpired, 60_000);
+
+    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+  }
+
   private void renewThroughNewServer(int downtimeMillis, Runnable beforeStart) {
     addresses.stream().skip(1).forEach(address -> script.cluster.getProcess(address).kill());
     script.scheduler.runForMillis(downtimeMillis);
