@@ -42,6 +42,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [expiry-rule](decisions/expiry-rule.md) | 2027-01-08 | One rule delays a lease's expiry after any stall, in place of four mechanisms with thresholds. |  |
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
+| [generator-cost](decisions/generator-cost.md) | 2027-01-10 | Logical clients became callbacks on polling event loops and the history is checked after the run, which made a generator 1.7 to 2.4 times as cheap; it exits with 3 when its own delays affect a result. |  |
 | [group-failure](decisions/group-failure.md) | 2027-01-10 | A group with a removed message ends as failed, in the one commit that used to finish it, and passes that on to the groups that wait for it. |  |
 | [groups](decisions/groups.md) | 2027-01-08 | Detecting that a group has no message left, from counts in each partition and rounds of confirmation. |  |
 | [history-checker](decisions/history-checker.md) | 2027-01-08 | How the checker judges the promises from the clients' records alone, at the peak's rate. |  |
@@ -52,7 +53,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [key-prefetch](decisions/key-prefetch.md) | 2027-01-08 | A partition with a backlog acquires keys ahead of its workers. |  |
 | [lease-suspension](decisions/lease-suspension.md) | 2027-01-08 | A client suspends a lease that lapses without a refusal, and loses it only once user code may have seen the lapse. |  |
 | [leaving-a-bad-server](decisions/leaving-a-bad-server.md) | 2027-01-08 | How both libraries leave a frozen or unready server behind a load balancer. |  |
-| [load-generator](decisions/load-generator.md) | 2027-01-08 | The design of the bench's generators, its measure of recovery and its search for the highest rate. |  |
+| [load-generator](decisions/load-generator.md) | 2027-01-08 | The design of the bench's generators, its measure of recovery and its search for the highest rate. | [generator-cost](decisions/generator-cost.md) |
 | [local-rollback-evidence](decisions/local-rollback-evidence.md) | 2027-01-10 | Each server records its witness on its own disk, and a starting server tests the records that it finds before it serves. |  |
 | [log-structured-roots](decisions/log-structured-roots.md) | 2027-01-08 | Shards, partitions and the catalog share one log-structured root, with one merge policy. | [paged-table](decisions/paged-table.md) (every entry in memory) |
 | [membership](decisions/membership.md) | 2027-01-08 | Routing while views disagree, broken links, a silent store and the failure timeout. |  |
@@ -205,6 +206,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [group-retry-has-present-status](bugs/groups/group-retry-has-present-status.md) | 2027-01-09 | A retried group call returns the present status |  |
 | [recreate-stale-status](bugs/groups/recreate-stale-status.md) | 2027-01-09 | A repeated `CreateGroup` returned an outdated status |  |
 | [recreated-group-finishes-early](bugs/groups/recreated-group-finishes-early.md) | 2027-01-09 | A group that was created again after a recovery finished early |  |
+| [recreated-group-with-only-duplicates](bugs/groups/recreated-group-with-only-duplicates.md) | 2027-01-10 | After a recovery, a duplicate unique ID now joins its group, so a group that was lost and created again waits for the originals in partition 0. |  |
 | [refused-completion-keeps-hold](bugs/groups/refused-completion-keeps-hold.md) | 2027-01-09 | A refused completion kept a closed group from finishing |  |
 
 ### java
