@@ -42,7 +42,7 @@ final class RemainingProcesses {
     filterIds.retainAll(processes.stream().map(ProcessStatus::id).toList());
     for (ProcessStatus process : processes) {
       if (filterIds.contains(process.parentId())
-          || (process.groupId() == tree.leaderId() && readsOwnPipe(process.id()))) {
+          || (isInCommandSession(process.id()) && readsOwnPipe(process.id()))) {
         filterIds.add(process.id());
       }
     }
@@ -63,6 +63,12 @@ final class RemainingProcesses {
       printNotice("the command has exited; waiting for the readers of its pipes", processes);
     }
     return filterIds.isEmpty();
+  }
+
+  /** A daemon can have a pipe as its input too, but has a session of its own. */
+  private boolean isInCommandSession(int processId) {
+    int sessionId = LibC.callFunction("getsid", processId);
+    return sessionId == tree.leaderId() || sessionId == LibC.callFunction("getsid", 0);
   }
 
   /** Returns whether standard input is a pipe that the process has not inherited from this one. */

@@ -155,6 +155,16 @@ class GuardedCommandTest {
     assertThat(directory.resolve("log")).hasContent("line");
   }
 
+  /** {@code timeout} starts another process group. */
+  @Test
+  void waitsForTheOutputFilterOfAStepUnderTimeout() throws Exception {
+    String step = "exec > >(cat >copy; sleep 1.5; mv copy log); echo line";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "timeout 1h bash -c '" + step + "'; exit 3")).isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).hasContent("line");
+  }
+
   @Test
   void passesOnExportedFunctionsAndVariablesOfAnyName() throws Exception {
     Invocation command = createInvocation("bash", "-c", "check_variable");
