@@ -128,6 +128,10 @@ def run_worker(fake, tmp_path):
         ("pool.submit(subprocess.run, COMMAND).result()", TIMEOUT),
         ("pool.submit(hold_lock, 2).result()", TIMEOUT),
         ("threading.Thread(target=hold_lock, args=[2]).start(); time.sleep(600)", TIMEOUT),
+        (
+            "thread = threading.Thread(target=hold_lock, args=[2]); thread.start(); thread.join()",
+            TIMEOUT,
+        ),
         ("await (await asyncio.create_subprocess_exec(*COMMAND)).wait()", TIMEOUT),
         ("await asyncio.to_thread(subprocess.run, COMMAND)", TIMEOUT),
         ("await asyncio.to_thread(hold_lock, 2)", TIMEOUT),
@@ -136,6 +140,11 @@ def run_worker(fake, tmp_path):
             "threading.Thread(target=hold_lock, daemon=True).start(); time.sleep(600)",
             TIMEOUT,
             marks=pytest.mark.xfail(strict=True, reason="a library's daemon thread never ends"),
+        ),
+        pytest.param(
+            "os.system(SHELL_COMMAND + ' &'); time.sleep(600)",
+            TIMEOUT,
+            marks=pytest.mark.xfail(strict=True, reason="nothing marks an orphan of os.system"),
         ),
     ],
 )
@@ -178,6 +187,12 @@ def test_process_exits_before_the_nack_if_a_thread_stays_blocked(run_worker, lim
     status, nack = run_worker("hold_lock()", f"{limit}=0.1, concurrency=2, kill_delay=0.5")
     assert (status, "refund_attempt" in nack) == (124, is_refunded)
     assert limit in nack["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="only a timeout or a grace period ends subprocesses")
+def test_exception_ends_the_work_before_the_nack(run_worker):
+    statement = "subprocess.Popen(COMMAND)\n    stop.wait()\n    raise ValueError"
+    assert run_worker(statement, "task_timeout=600")[1]["error"].startswith("ValueError")
 
 
 def test_timeout_spares_the_subprocess_of_another_thread(run_worker):

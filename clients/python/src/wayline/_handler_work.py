@@ -119,7 +119,10 @@ def _is_running(job: object) -> bool:
             return not job.greenlet.dead
         case subprocess.Popen():
             return job.returncode is None
-        case BaseProcess() | threading.Thread():
+        case threading.Thread():
+            # In Python 3.10 and 3.11, an exception inside `join` makes `is_alive` false too early.
+            return job in threading.enumerate()
+        case BaseProcess():
             with contextlib.suppress(AssertionError, ValueError):  # It is inherited or closed.
                 return job.is_alive()
     return False
