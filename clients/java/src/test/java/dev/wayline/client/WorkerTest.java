@@ -329,6 +329,33 @@ final class WorkerTest extends ClientTestBase {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void orphanedSubprocessEndsBeforeTheNack() throws Exception {
+    CompletableFuture<Process> shell = new CompletableFuture<>();
+    server.setHandler(NACK, request -> Response.newBuilder().setNack(createReceiptsResponse(0)));
+    Handler handler =
+        message -> {
+          Process process = new ProcessBuilder("sh", "-c", "read line; sleep 60 & echo $!").start();
+          shell.complete(process);
+          new CompletableFuture<>().get();
+          return new Completion();
+        };
+    worker = Worker.newBuilder(createClient().getQueue("queue"), handler).start();
+    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
+    shell.get().getOutputStream().close();
+    long orphanId = Long.parseLong(shell.get().inputReader().readLine());
+    shell.get().waitFor();
+
+    worker.drain(Duration.ZERO);
+    waitUntil(() -> !server.getRequests(NACK).isEmpty());
+
+    assertThat(ProcessHandle.of(orphanId).map(ProcessHandle::destroyForcibly))
+        .as("the known issue is fixed; invert this test")
+        .contains(true);
+    Assumptions.abort("Expected failure of a known issue: the orphan still ran at the nack");
+  }
+
+  @Test
   void processHaltsIfItsHandlerIgnoresTheInterrupt() throws Exception {
     Process process =
         new ProcessBuilder(

@@ -1,6 +1,10 @@
 package dev.wayline.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import dev.wayline.core.port.Layout;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,5 +30,31 @@ final class ColdRollbackTest {
   void lostReceiptsAreFencedAlthoughTheirNumbersRepeat(Layout layout) {
     new ColdRollbackRun(Simulations.createSimulation(layout, 3))
         .runScenario(/* hasValidClocks= */ false, 0);
+  }
+
+  @Test
+  void tokensRiseAfterWallClocksThatWereMinutesAhead() {
+    Simulation simulation = Simulations.createSimulation(Layout.PACKED, 3);
+    for (String address : simulation.cluster.getScenario().getAddresses()) {
+      simulation.cluster.setWallOffsetMillis(address, 600_000);
+    }
+
+    expectViolation(simulation, "follows token");
+  }
+
+  @Test
+  void noReceiptRepeatsBelowFeatureLevel4() {
+    expectViolation(
+        Simulations.createSimulation(Layout.PACKED, 3, Cluster::useRelease04), "A receipt repeats");
+  }
+
+  private static void expectViolation(Simulation simulation, String message) {
+    Throwable violation =
+        catchThrowable(
+            () -> new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0));
+    if (violation != null) {
+      assertThat(violation).hasMessageContaining(message);
+    }
+    KnownIssue.expectFailure(() -> assertThat(violation).isNull());
   }
 }
