@@ -59,6 +59,9 @@ The recorder and the checker are unchanged. Each generator appends its events to
 Old and new runs checked the same number of events within 0.02%. `SharedHistoryTest` plants a reused token, overlapping leases several rounds apart, and a lost message.
 The costs: a violation shows only at the end, a run that fails earlier is not checked, and the file takes about 1 KB a cycle (estimated).
 
+Real servers with the planted bug `complete-ignores-token`, under `smoke.json` with two generators, gave 44 violations with the old bench and 45 with the new one in `objects`, of the same four kinds, and 44 and 43 in `packed`.
+Under `smoke-crash.json` neither bench found that bug in `packed`, nor `relay-before-commit` in `objects`. In `packed` the new one also missed that and `reply-without-cas` there, without a control.
+
 ## Detection
 
 | Signal | Use |
