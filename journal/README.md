@@ -116,6 +116,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [baseline-0.4.0](measurements/baseline-0.4.0.md) | 2027-01-10 | With the new generator, 2999cb35 sustained 8,455 cycles/s in `packed` on three servers of 2 cores, and 3,769 as a third of the fleet on 1 core each; its searches in `objects` and all its overloads were cut off and are missing. |  |
 | [bench-fleet](measurements/bench-fleet.md) | 2027-01-08 | What the bench needed for 30,000 connections, stored tasks and suspended workers, and what those loads showed. |  |
 | [bounded-memory](measurements/bounded-memory.md) | 2027-01-08 | Real servers with 1 GiB heaps under large buckets, and the memory estimates against heap histograms. |  |
 | [client-call-cost](measurements/client-call-cost.md) | 2027-01-08 | The CPU time of one client call against its roofline, and the attempts that gained nothing. |  |
@@ -168,12 +169,13 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cli-unkillable-command](bugs/cli/cli-unkillable-command.md) | 2027-01-09 | The CLI released the lease of a command that it could not kill |  |
 | [cli-work-wait-exits-early](bugs/cli/cli-work-wait-exits-early.md) | 2027-01-09 | `work --wait` lost its consumers one by one, and exited early |  |
 | [cli-work-wait-kills-job](bugs/cli/cli-work-wait-kills-job.md) | 2027-01-09 | `work --wait --concurrency` killed its commands in an outage |  |
+| [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) | 2027-01-10 | `work` killed the output filter of a step under `timeout` |  |
 | [inspect-empty-name](bugs/cli/inspect-empty-name.md) | 2027-01-09 | `wayline inspect object ""` printed a stack trace |  |
 | [launcher-inherits-glob-options](bugs/cli/launcher-inherits-glob-options.md) | 2027-01-09 | The launcher failed with the caller's `noglob` or `failglob` |  |
 | [launcher-replaces-variables](bugs/cli/launcher-replaces-variables.md) | 2027-01-09 | The launcher replaced exported variables |  |
 | [message-file-array-name](bugs/cli/message-file-array-name.md) | 2027-01-09 | A message file accepted `"key": [""]` |  |
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
-| [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. |  |
+| [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) (the rule on process groups) |
 | [worker-starts-task-after-stop](bugs/cli/worker-starts-task-after-stop.md) | 2027-01-09 | `work` and the Java worker started a task after their stop |  |
 
 ### cluster
@@ -309,6 +311,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [python-interrupt-drops-polled-task](bugs/python/python-interrupt-drops-polled-task.md) | 2027-01-09 | Ctrl-C dropped the task that a poll had just returned |  |
 | [python-interrupted-write-replaces-handlers](bugs/python/python-interrupted-write-replaces-handlers.md) | 2027-01-09 | A write replaced that of the signal handler which had interrupted it |  |
 | [python-invalid-token-is-unknown](bugs/python/python-invalid-token-is-unknown.md) | 2027-01-09 | Python reported an invalid token as an unknown outcome |  |
+| [python-joined-thread-outlives-key](bugs/python/python-joined-thread-outlives-key.md) | 2027-01-10 | A timeout inside `Thread.join` freed the key while the thread ran |  |
 | [python-keyless-read-state](bugs/python/python-keyless-read-state.md) | 2027-01-09 | `read_state` failed for a message without a key |  |
 | [python-lease-read-state-stale](bugs/python/python-lease-read-state-stale.md) | 2027-01-09 | A Python lease returned the state of its grant after a newer write |  |
 | [python-long-wait-ends-in-outage](bugs/python/python-long-wait-ends-in-outage.md) | 2027-01-09 | Python ended a long wait 40 s into an outage |  |
