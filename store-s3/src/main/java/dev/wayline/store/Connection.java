@@ -26,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP/1.1 connection, which carries one exchange at a time and never resends. */
 @SuppressWarnings("FutureReturnValueIgnored") // An I/O failure also ends the inbound side.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
-  /** Bounds the direct memory of an upload, and the time for which it occupies the loop. */
+  /** Bounds the direct memory of an upload. */
   private static final int WRITE_SLICE_BYTES = 256 << 10;
+
+  private static final byte[] NO_HEAD = {};
 
   private final ConnectionPool pool;
   private @Nullable Channel channel;
@@ -60,7 +62,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         baseTimeoutNanos
             + request.body().size() * TIMEOUT_NANOS_PER_BYTE
             + request.nameCount() * TIMEOUT_NANOS_PER_NAME);
-    writeSlice(head.getBytes(ISO_8859_1), request.body(), 0);
+    writeBody(head.getBytes(ISO_8859_1), request.body());
   }
 
   void startTimeout(long timeoutNanos) {
@@ -87,22 +89,36 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return requireNonNull(channel);
   }
 
-  /** Copies the body once, into the direct buffer that the socket needs. */
-  private void writeSlice(byte[] head, ByteString body, int offset) {
-    int length = Math.min(body.size() - offset, WRITE_SLICE_BYTES);
-    int end = offset + length;
-    isBodyWritten = end == body.size();
-    ByteBuf buffer = getChannel().alloc().directBuffer(head.length + length).writeBytes(head);
-    body.substring(offset, end).copyTo(buffer.nioBuffer(head.length, length));
-    ChannelFuture written = getChannel().writeAndFlush(buffer.writerIndex(head.length + length));
-    if (end < body.size()) {
+  /**
+   * Writes until the socket is full. An upload that yielded to a busy loop would delay its commit,
+   * and so make the next one larger. See journal/decisions/goodput-under-overload.md.
+   */
+  private void writeBody(byte[] head, ByteString body) {
+    int offset = 0;
+    ChannelFuture written;
+    do {
+      int end = Math.min(body.size(), offset + WRITE_SLICE_BYTES);
+      isBodyWritten = end == body.size();
+      written = writeSlice(offset == 0 ? head : NO_HEAD, body.substring(offset, end));
+      offset = end;
+    } while (offset < body.size() && written.isSuccess());
+    if (offset < body.size()) {
+      ByteString remainder = body.substring(offset);
       written.addListener(
-          _ -> {
-            if (written.isSuccess()) {
-              getChannel().eventLoop().execute(() -> writeSlice(new byte[0], body, end));
+          result -> {
+            if (result.isSuccess()) {
+              writeBody(NO_HEAD, remainder);
             }
           });
     }
+  }
+
+  /** Copies {@code slice} once, into the direct buffer that the socket needs. */
+  private ChannelFuture writeSlice(byte[] head, ByteString slice) {
+    int length = head.length + slice.size();
+    ByteBuf buffer = getChannel().alloc().directBuffer(length).writeBytes(head);
+    slice.copyTo(buffer.nioBuffer(head.length, slice.size()));
+    return getChannel().writeAndFlush(buffer.writerIndex(length));
   }
 
   @Override
