@@ -34,7 +34,7 @@ Before subprocesses are killed for an exit, the clients stop sending: another ha
 | Wrappers of `Popen`, `Process.start`, `Thread.start`, `submit` and `create_task`, with a context variable | Those, for the right handler | Orphans; C code |
 | A variable in each subprocess's environment | Orphans, such as `sh -c 'job &'` | A process that clears its environment |
 
-Python uses all three, and only with a limit set. Audit hooks would need no wrapper, but they report no process ID, cannot change the environment, and cost every audited call for the life of the process. A process group for each handler would detach its subprocesses from Ctrl-C.
+Python uses all three. Audit hooks would need no wrapper, but they report no process ID, cannot change the environment, and cost every audited call for the life of the process. A process group for each handler would detach its subprocesses from Ctrl-C.
 Java has only the first source.
 
 The asyncio tasks and greenlets that a handler leaves behind are cancelled only after it has returned, because a second cancellation would interrupt the cleanup of those that it cancels itself.

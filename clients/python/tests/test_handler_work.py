@@ -1,4 +1,4 @@
-"""After a timeout, a task keeps its key until its handler's work has ended."""
+"""After a timeout or a failure, a task keeps its key until its handler's work has ended."""
 
 import contextlib
 import fcntl
@@ -6,10 +6,11 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 
 import pytest
 from dev_cluster import create_environment
-from fake_cluster import Reply
+from fake_cluster import Reply, create_failure
 from support import REPOSITORY, wait_until
 
 DELIVERY = {"message_id": "m1", "receipt": "r1", "attempt": 1, "valid_for_ms": 30_000, "key": "k"}
@@ -38,8 +39,9 @@ if __name__ == "__main__":
 """
 WORKER = """
 {prelude}
-import asyncio, concurrent.futures, multiprocessing, os, subprocess, sys, threading, time
+import asyncio, concurrent.futures, multiprocessing.pool, os, subprocess, sys, threading, time
 import wayline, wayline.aio, wayline._task_timer, wayline._worker
+from os import system
 from job import await_with_lock, hold_lock
 
 wayline._worker._POLL_DURATION = 0.2
@@ -57,13 +59,25 @@ def stop_after_start():
         time.sleep(0.02)
     stop.set()
 
+async def await_start():
+    while not stop.is_set():
+        await asyncio.sleep(0.02)
+
+async def run_async_worker():
+    global worker
+    worker = asyncio.create_task(
+        wayline.aio.Client().get_queue("jobs").run_worker(handle_task, **options)
+    )
+    await asyncio.wait([worker])
+    worker.cancelled() or worker.result()
+
 {async_keyword}def handle_task(task):
     {statement}
 
 threading.Thread(target=stop_after_start, daemon=True).start()
 options = dict(stop=stop, {options})
 if {is_async}:
-    asyncio.run(wayline.aio.Client().get_queue("jobs").run_worker(handle_task, **options))
+    asyncio.run(run_async_worker())
 else:
     wayline.Client().get_queue("jobs").run_worker(handle_task, **options)
 """
@@ -86,12 +100,13 @@ def run_worker(fake, tmp_path):
                 lock_states.append("held")
         return {}
 
-    def run_program(statement, options, prelude=""):
+    def run_program(statement, options, prelude="", extend=None):
         is_async = "await" in statement
         source = WORKER.format(**locals(), async_keyword="async " if is_async else "")
         (tmp_path / "job.py").write_text(JOB)
-        fake.set_replies("dequeue", {"messages": [DELIVERY]}, Reply(delay=0.05))
-        fake.set_replies("extend", {"results": [{"valid_for_ms": 30_000}]})
+        delivery = {**DELIVERY, "valid_for_ms": 1000} if extend else DELIVERY
+        fake.set_replies("dequeue", {"messages": [delivery]}, Reply(delay=0.05))
+        fake.set_replies("extend", extend or {"results": [{"valid_for_ms": 30_000}]})
         fake.set_replies("nack", record_nack)
         environment = create_environment(
             WAYLINE_ENDPOINTS=",".join(fake.endpoints),
@@ -136,16 +151,23 @@ def run_worker(fake, tmp_path):
         ("await asyncio.to_thread(subprocess.run, COMMAND)", TIMEOUT),
         ("await asyncio.to_thread(hold_lock, 2)", TIMEOUT),
         ("await asyncio.wait([asyncio.create_task(await_with_lock())])", TIMEOUT),
-        pytest.param(
-            "threading.Thread(target=hold_lock, daemon=True).start(); time.sleep(600)",
+        (
+            "threading.Thread(target=hold_lock, args=[2], daemon=True).start(); time.sleep(600)",
             TIMEOUT,
-            marks=pytest.mark.xfail(strict=True, reason="a library's daemon thread never ends"),
         ),
-        pytest.param(
-            "os.system(SHELL_COMMAND + ' &'); time.sleep(600)",
-            TIMEOUT,
-            marks=pytest.mark.xfail(strict=True, reason="nothing marks an orphan of os.system"),
+        (
+            "threading.Thread(target=hold_lock, args=[2]).start(); stop.wait(); time.sleep(0.5)",
+            THREADS,
         ),
+        ("multiprocessing.Pool(2).apply(hold_lock)", TIMEOUT),
+        ("multiprocessing.Pool(2).map(hold_lock, [600])", THREADS),
+        ("list(multiprocessing.Pool(2).imap(hold_lock, [600]))", TIMEOUT),
+        ("with multiprocessing.Pool(2) as workers: workers.apply(hold_lock)", TIMEOUT),
+        ("multiprocessing.pool.ThreadPool(2).apply(hold_lock, [2])", TIMEOUT),
+        ("concurrent.futures.ProcessPoolExecutor(2).submit(hold_lock).result()", THREADS),
+        ("os.system(SHELL_COMMAND + ' &'); time.sleep(600)", TIMEOUT),
+        ("system(SHELL_COMMAND + ' &'); time.sleep(600)", TIMEOUT),
+        ("os.system(SHELL_COMMAND + ' &'); await asyncio.sleep(600)", TIMEOUT),
     ],
 )
 def test_timeout_ends_the_work_before_the_nack(run_worker, statement, options):
@@ -170,6 +192,8 @@ def test_grace_period_ends_the_work_before_the_refund(run_worker, statement):
         "hold_lock()",
         "subprocess.run(COMMAND)",
         "gevent.spawn(hold_lock).join()",
+        "os.system(SHELL_COMMAND + ' &'); time.sleep(600)",
+        "threading.Thread(target=hold_lock, args=[2], daemon=True).start(); time.sleep(600)",
         "gevent.spawn(subprocess.run, COMMAND).join()",
         "hold_lock(0)\n    while True: pass",
     ],
@@ -189,10 +213,179 @@ def test_process_exits_before_the_nack_if_a_thread_stays_blocked(run_worker, lim
     assert limit in nack["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="only a timeout or a grace period ends subprocesses")
-def test_exception_ends_the_work_before_the_nack(run_worker):
-    statement = "subprocess.Popen(COMMAND)\n    stop.wait()\n    raise ValueError"
-    assert run_worker(statement, "task_timeout=600")[1]["error"].startswith("ValueError")
+FAIL = "; stop.wait(); raise ValueError"
+ASYNC_FAIL = "; await await_start(); raise ValueError"
+
+
+@pytest.mark.parametrize(
+    ("statement", "options", "prelude"),
+    [
+        ("subprocess.Popen(COMMAND)" + FAIL, "task_timeout=600", ""),
+        ("subprocess.Popen(COMMAND)" + FAIL, "", ""),
+        ("subprocess.Popen(COMMAND)" + FAIL, "concurrency=2", ""),
+        ("subprocess.Popen(COMMAND)" + FAIL, "concurrency=2", GEVENT),
+        ("subprocess.Popen([*COMMAND, 'ignore-sigterm'])" + FAIL, "kill_delay=3", ""),
+        ("os.system(SHELL_COMMAND + ' &')" + FAIL, "", ""),
+        ("pool.submit(hold_lock, 2)" + FAIL, "", ""),
+        ("multiprocessing.Pool(2).apply_async(hold_lock)" + FAIL, "", ""),
+        ("threading.Thread(target=hold_lock, args=[2]).start()" + FAIL, "concurrency=2", ""),
+        ("gevent.spawn(hold_lock)" + FAIL, "", GEVENT),
+        ("await asyncio.create_subprocess_exec(*COMMAND)" + ASYNC_FAIL, "", ""),
+        ("asyncio.gather(await_with_lock())" + ASYNC_FAIL, "", ""),
+    ],
+)
+def test_exception_ends_the_work_before_the_nack(run_worker, statement, options, prelude):
+    status, nack = run_worker(statement, options, prelude)
+    assert (status, "refund_attempt" in nack) == (0, False)
+    assert nack["error"].startswith("ValueError")
+
+
+def test_process_exits_before_the_nack_if_a_thread_outlasts_an_exception(run_worker):
+    statement = "threading.Thread(target=hold_lock, daemon=True).start()" + FAIL
+    status, nack = run_worker(statement, "kill_delay=0.5")
+    assert (status, "refund_attempt" in nack) == (124, False)
+    assert nack["error"].startswith("ValueError")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "subprocess.Popen(COMMAND); stop.wait(); raise KeyboardInterrupt",
+        "job = subprocess.Popen(COMMAND); stop.wait(); return job",
+        "job = await asyncio.create_subprocess_exec(*COMMAND)\n"
+        "    await await_start(); worker.cancel(); await job.wait()",
+    ],
+)
+def test_end_of_the_worker_ends_the_work_before_the_refund(run_worker, statement):
+    assert run_worker(statement, "")[1]["refund_attempt"]
+
+
+@pytest.mark.parametrize(
+    ("statement", "prelude"),
+    [
+        ("task.add_loss_callback(int); subprocess.run([*COMMAND, 'ignore-sigterm'])", ""),
+        ("task.add_loss_callback(int); subprocess.run(COMMAND)", GEVENT),
+        ("task.add_loss_callback(int); await asyncio.to_thread(subprocess.run, COMMAND)", ""),
+    ],
+)
+def test_loss_kills_the_subprocess(run_worker, tmp_path, statement, prelude):
+    def extend_until_start():
+        if (tmp_path / "started").exists():
+            return create_failure("UNAVAILABLE")
+        return {"results": [{"valid_for_ms": 1000}]}
+
+    status, nack = run_worker(statement, "visibility=1", prelude, extend_until_start)
+    assert (status, nack["refund_attempt"]) == (0, True)
+
+
+def test_subprocess_is_stopped_while_the_lease_is_suspended(run_worker, tmp_path):
+    statement = """job = subprocess.Popen(COMMAND)
+    assert os.WIFSTOPPED(os.waitpid(job.pid, os.WUNTRACED)[1])
+    open("stopped", "w").close()
+    assert os.WIFCONTINUED(os.waitpid(job.pid, os.WCONTINUED)[1])
+    raise ValueError"""
+
+    def extend_outside_outage():
+        if (tmp_path / "started").exists() and not (tmp_path / "stopped").exists():
+            return create_failure("UNAVAILABLE")
+        return {"results": [{"valid_for_ms": 1000}]}
+
+    status, nack = run_worker(statement, "visibility=1", extend=extend_outside_outage)
+    assert (status, nack["error"][:10]) == (0, "ValueError")
+
+
+LIBRARY = """
+import asyncio, threading, time
+
+def start_thread(is_daemon):
+    threading.Thread(target=time.sleep, args=[600 if is_daemon else 5], daemon=is_daemon).start()
+
+def start_task():
+    global task
+    task = asyncio.create_task(asyncio.sleep(600))
+    return task
+
+def start_job(function):
+    threading.Thread(target=lambda: function(), daemon=True).start()
+"""
+
+
+@pytest.fixture
+def library_import(tmp_path):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/library.py").write_text(LIBRARY)
+    return "import sys; sys.path.append('site-packages'); import library"
+
+
+@pytest.mark.parametrize(
+    ("statement", "options"),
+    [
+        ("library.start_thread(True); hold_lock()", TIMEOUT),
+        (
+            "library.start_thread(True); library.start_thread(False); hold_lock(0)" + FAIL,
+            "concurrency=1",
+        ),
+    ],
+)
+def test_background_thread_of_a_library_is_no_work(run_worker, library_import, statement, options):
+    assert run_worker(statement, options + ", kill_delay=2", library_import)[0] == 0
+
+
+def test_background_task_of_a_library_is_not_cancelled(run_worker, library_import):
+    statement = "library.start_task().add_done_callback(lambda _: worker.done() or os._exit(1))"
+    assert run_worker(statement + "; await await_with_lock()", TIMEOUT, library_import)[0] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a library's daemon thread can be a shared service")
+def test_timeout_waits_for_a_job_on_the_thread_of_a_library(run_worker, library_import):
+    run_worker(
+        "library.start_job(hold_lock); time.sleep(600)", TIMEOUT + ", kill_delay=1", library_import
+    )
+
+
+@pytest.mark.parametrize(
+    ("pool_type", "submit", "call"),
+    [
+        ("multiprocessing.Pool", "apply_async(hold_lock, [2])", "apply(int)"),
+        ("concurrent.futures.ProcessPoolExecutor", "submit(hold_lock, 2)", "submit(int).result()"),
+    ],
+)
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_exception_spares_a_shared_pool(run_worker, pool_type, submit, call, is_lazy):
+    """A pool that the handler has created is shared once anything else has used it."""
+    prelude = f"""
+import concurrent.futures, contextvars, functools, multiprocessing, wayline
+get_pool = functools.cache(lambda: {pool_type}(1))
+{is_lazy} or get_pool()
+run_worker = wayline.Queue.run_worker
+def run_and_use_pool(*args, **options):
+    run_worker(*args, **options)
+    get_pool().{call}
+wayline.Queue.run_worker = run_and_use_pool
+"""
+    statement = f"get_pool().{submit}" + FAIL
+    if is_lazy:
+        statement = f"get_pool(); contextvars.Context().run(lambda: get_pool().{call}); {statement}"
+    assert run_worker(statement, "", prelude)[0] == 0
+
+
+def test_exception_spares_a_subprocess_that_is_started_in_an_empty_context(run_worker):
+    prelude = "import atexit, contextvars, os"
+    statement = "other = contextvars.Context().run(subprocess.Popen, ['sleep', '600'])\n"
+    statement += "    atexit.register(lambda: other.poll() and os._exit(1))\n"
+    assert run_worker(statement + "    subprocess.Popen(COMMAND)" + FAIL, "", prelude)[0] == 0
+
+
+def test_shell_command_of_a_handler_keeps_its_text_and_status(fake, fake_client, tmp_path):
+    stop, statuses = threading.Event(), []
+
+    def handle_task(task):
+        stop.set()
+        statuses.append(os.system(f"echo \"it's $0\" '$#' > {tmp_path}/output\nexit 3 # comment"))
+
+    fake.set_replies("dequeue", {"messages": [DELIVERY]})
+    fake_client.get_queue("jobs").run_worker(handle_task, stop=stop)
+    assert (statuses, (tmp_path / "output").read_text()) == ([3 << 8], "it's sh $#\n")
 
 
 def test_timeout_spares_the_subprocess_of_another_thread(run_worker):

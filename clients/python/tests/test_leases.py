@@ -111,7 +111,7 @@ def test_interrupted_acquisition_leaves_no_renewal(fake, fake_client, monkeypatc
         start_renewer(renewer)
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(wayline._renewer, "_THREAD_START_DELAY", 900)  # Too long to be used.
+    monkeypatch.setattr(wayline._renewer, "THREAD_START_DELAY", 900)  # Too long to be used.
     monkeypatch.setattr(wayline._renewer.Renewer, "start", start_and_interrupt)
     fake.set_replies("acquire", create_grant(900_000))
     with pytest.raises(KeyboardInterrupt) as interruption:

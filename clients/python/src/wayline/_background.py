@@ -2,19 +2,53 @@
 
 import concurrent.futures
 import contextlib
+import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
+from ._locks import create_reentrant_lock
+
 # The seconds for which the exit waits for a release or refund that no server has answered.
 REFUND_TIMEOUT = 3.0
+THREAD_START_DELAY = 0.25
 
 _T = TypeVar("_T")
 
 
 class ThreadStartError(RuntimeError):
     """The process is at its limit of threads, or is shutting down."""
+
+
+class _ThreadStarter:
+    """Starts threads after a delay, which spares a short task the cost of one."""
+
+    def __init__(self) -> None:
+        self._reset_state()
+        os.register_at_fork(after_in_child=self._reset_state)
+
+    def schedule_start(self, start: Callable[[], object]) -> None:
+        """`start` must not raise."""
+        with self._lock:
+            if not self._starts:
+                timer = threading.Timer(THREAD_START_DELAY, self._start_threads)
+                timer.daemon = True
+                timer.start()
+            self._starts.append(start)
+
+    def _reset_state(self) -> None:
+        self._lock = create_reentrant_lock()  # A signal handler can acquire a lease.
+        self._starts: list[Callable[[], object]] = []
+
+    def _start_threads(self) -> None:
+        with self._lock:
+            starts, self._starts = self._starts, []
+        for start in starts:
+            start()
+
+
+thread_starter = _ThreadStarter()
 
 
 def start_thread(function: Callable[[], _T], result: Future[_T] | None = None) -> Future[_T]:

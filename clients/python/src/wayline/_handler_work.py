@@ -1,7 +1,7 @@
 """Records the subprocesses, threads, executor jobs and coroutines that a handler's call starts.
 
 The standard library reports none of them, so the functions that start them are wrapped, once a
-worker has a `task_timeout` or `grace_period`. See journal/decisions/ending-a-handlers-work.md.
+worker calls a handler. See journal/decisions/ending-a-handlers-work.md.
 """
 
 import asyncio
@@ -10,16 +10,22 @@ import functools
 import importlib
 import os
 import secrets
+import shlex
 import subprocess
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextvars import Context, ContextVar
+from multiprocessing.pool import ApplyResult, IMapIterator, Pool
 from multiprocessing.process import BaseProcess
+from types import ModuleType
 from typing import Any, NamedTuple
 
+from ._code_origin import get_package, is_application_function, is_called_by_application
 from ._interrupters import is_gevent_active
+from ._pool_jobs import OWNER_ATTRIBUTE, PoolJob, is_worker_alive, record_pool_use
 from ._processes import ProcessTree, read_process_file
 
 # It identifies a subprocess whose parent has ended, such as a shell's background job.
@@ -28,9 +34,9 @@ _THREAD_ATTRIBUTE = "_wayline_work"
 _POPEN_ENV_INDEX = 10
 
 _current_work: "ContextVar[HandlerWork | None]" = ContextVar("handler_work")
-_popen_by_id: "weakref.WeakValueDictionary[int, subprocess.Popen[Any]]"
-_popen_by_id = weakref.WeakValueDictionary()
-_wrapped_functions: dict[tuple[type, str], object] = {}
+# The children whose starter a wrapper has seen.
+_known_children: "weakref.WeakValueDictionary[int | None, object]" = weakref.WeakValueDictionary()
+_wrapped_functions: dict[tuple[object, str], object] = {}
 
 
 class _Greenlet(NamedTuple):
@@ -40,8 +46,12 @@ class _Greenlet(NamedTuple):
 class HandlerWork:
     """Create it on the handler's thread."""
 
-    def __init__(self) -> None:
-        _wrap_standard_library()
+    def __init__(self, handler: object) -> None:
+        _wrap_standard_library(is_gevent_active())
+        self.handler_package = get_package(handler)
+        self.has_marked_process = False
+        # A library's non-daemon thread can be a shared service, so only a timeout waits for it.
+        self.library_threads: list[threading.Thread] = []
         self.call_id = secrets.token_hex(8)
         self.processes = ProcessTree()
         self._jobs: set[object] = set()
@@ -59,22 +69,41 @@ class HandlerWork:
     def find_remaining(self) -> bool:
         """Cancels queued jobs, updates `processes`, and returns whether anything still runs."""
         for job in self._jobs.copy():
-            if isinstance(job, Future):
+            if isinstance(job, Future | threading.Timer):
                 job.cancel()
+        jobs = self.update_processes()
+        return bool(self.processes) or any(
+            not isinstance(job, subprocess.Popen | BaseProcess) for job in jobs
+        )
+
+    def update_processes(self) -> list[object]:
+        """Returns the running jobs."""
         jobs = [job for job in self._jobs.copy() if _is_running(job)]
         root_ids = [job.pid or 0 for job in jobs if isinstance(job, subprocess.Popen | BaseProcess)]
+        for job in jobs:
+            if isinstance(job, PoolJob):
+                root_ids += [process.pid or 0 for process in job.list_own_processes()]
         # These come from `os.system`, `os.fork` or C code. All handlers share the helper processes
         # of `multiprocessing`, and the main thread also inherits the children of ended threads.
         root_ids += [
             child_id
             for child_id in self._list_thread_children() - self._earlier_child_ids
-            if child_id not in _popen_by_id
+            if child_id not in _known_children
             and b"\0from multiprocessing." not in read_process_file(child_id, "cmdline")
         ]
-        self.processes.update_members(root_ids, f"{_VARIABLE}={self.call_id}")
-        return bool(self.processes) or any(
-            not isinstance(job, subprocess.Popen | BaseProcess) for job in jobs
-        )
+        if root_ids or self.processes or self.has_marked_process:  # A scan takes milliseconds.
+            self.processes.update_members(root_ids, f"{_VARIABLE}={self.call_id}")
+        return jobs
+
+    def terminate_own_pools(self) -> None:
+        for job in self._jobs.copy():
+            if isinstance(job, PoolJob) and job.is_running():
+                job.terminate_own_pool()
+
+    def signal_processes(self, number: int) -> bool:
+        """Sends a signal that ends processes. Returns False if one belongs to another user."""
+        self.terminate_own_pools()
+        return self.processes.send_signal(number)
 
     def cancel_coroutines(self) -> None:
         """Cancels each asyncio task and greenlet once. Call it after the handler has returned,
@@ -119,12 +148,10 @@ def _is_running(job: object) -> bool:
             return not job.greenlet.dead
         case subprocess.Popen():
             return job.returncode is None
-        case threading.Thread():
-            # In Python 3.10 and 3.11, an exception inside `join` makes `is_alive` false too early.
-            return job in threading.enumerate()
-        case BaseProcess():
-            with contextlib.suppress(AssertionError, ValueError):  # It is inherited or closed.
-                return job.is_alive()
+        case PoolJob():
+            return job.is_running()
+        case threading.Thread() | BaseProcess():
+            return is_worker_alive(job)
     return False
 
 
@@ -133,27 +160,45 @@ def _create_popen(original: Callable[..., None], popen: Any, /, *args: Any, **kw
     if work and len(args) <= _POPEN_ENV_INDEX:
         environment = os.environ if kwargs.get("env") is None else kwargs["env"]
         kwargs["env"] = {**environment, _VARIABLE: work.call_id}
+        work.has_marked_process = True
     original(popen, *args, **kwargs)
-    _popen_by_id[popen.pid] = popen
+    _known_children[popen.pid] = popen
     if work:
         work.add_job(popen)
 
 
 def _start_process(original: Callable[..., None], process: BaseProcess) -> None:
     original(process)
+    _known_children[process.pid] = process
     if work := _get_current_work():
         work.add_job(process)
 
 
-def _start_thread(original: Callable[..., None], thread: threading.Thread) -> None:
+def _run_shell_command(original: Callable[..., int], command: Any) -> int:
     if work := _get_current_work():
+        work.has_marked_process = True
+        # `/proc` shows the environment of the last `exec`, so `export` would not mark a subshell.
+        script = shlex.quote(os.fsdecode(command))
+        command = f"{_VARIABLE}={work.call_id} exec /bin/sh -c {script} sh"
+    return original(command)
+
+
+def _start_thread(original: Callable[..., None], thread: threading.Thread) -> None:
+    if not (work := _get_current_work()):
+        return original(thread)
+    is_application_thread = is_called_by_application(
+        work.handler_package
+    ) or is_application_function(getattr(thread, "_target", None), work.handler_package)
+    if is_application_thread or not thread.daemon:
         setattr(thread, _THREAD_ATTRIBUTE, work)
     try:
         with record_work(None):  # Under gevent, the thread is also a greenlet.
-            original(thread)
+            return original(thread)
     finally:
-        if work and not thread.daemon:  # Libraries start daemon threads that never end.
+        if is_application_thread:
             work.add_job(thread)
+        elif not thread.daemon:
+            work.library_threads = [*filter(is_worker_alive, work.library_threads), thread]
 
 
 def _submit_thread_job(
@@ -170,33 +215,76 @@ def _submit_thread_job(
     return future
 
 
-def _create_future(original: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
-    future = original(*args, **kwargs)
-    if work := _get_current_work():
+def _create_pool(original: Callable[..., None], pool: object, /, *args: Any, **kwargs: Any) -> None:
+    work = _get_current_work()
+    setattr(pool, OWNER_ATTRIBUTE, work.call_id if work else None)
+    with record_work(None):  # An idle worker is no work, and can serve other handlers later.
+        original(pool, *args, **kwargs)
+
+
+def _submit_process_job(
+    original: Callable[..., Future[Any]], executor: object, /, *args: Any, **kwargs: Any
+) -> Future[Any]:
+    work = _get_current_work()
+    record_pool_use(executor, work.call_id if work else None)
+    with record_work(None):  # This can start the executor's processes.
+        future = original(executor, *args, **kwargs)
+    if work:
         work.add_job(future)
+        work.add_job(PoolJob(executor, future, work.call_id))
     return future
+
+
+def _create_pool_result(
+    original: Callable[..., None], result: object, /, pool: object, *args: Any, **kwargs: Any
+) -> None:
+    work = _get_current_work()
+    record_pool_use(pool, work.call_id if work else None)
+    original(result, pool, *args, **kwargs)
+    if work:
+        work.add_job(PoolJob(pool, result, work.call_id))
+
+
+def _create_task(original: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
+    task = original(*args, **kwargs)
+    if (work := _get_current_work()) and is_called_by_application(work.handler_package):
+        work.add_job(task)
+    return task
 
 
 def _record_greenlet(greenlet: Any) -> None:
     if work := _get_current_work():
-        work.add_job(_Greenlet(greenlet))
+        if is_called_by_application(work.handler_package):
+            work.add_job(_Greenlet(greenlet))
         if greenlet.gr_context is None:
             greenlet.gr_context = Context()
             greenlet.gr_context.run(_current_work.set, work)
 
 
-def _wrap_standard_library() -> None:
-    if is_gevent_active():  # It keeps its callbacks in a set.
+@functools.cache
+def _wrap_standard_library(uses_gevent: bool) -> None:
+    if uses_gevent:  # It keeps its callbacks in a set.
         importlib.import_module("gevent").Greenlet.add_spawn_callback(_record_greenlet)
-    _wrap_method(asyncio.BaseEventLoop, "create_task", _create_future)
+    _wrap_method(asyncio.BaseEventLoop, "create_task", _create_task)
     _wrap_method(subprocess.Popen, "__init__", _create_popen)
     _wrap_method(BaseProcess, "start", _start_process)
     _wrap_method(threading.Thread, "start", _start_thread)
     _wrap_method(ThreadPoolExecutor, "submit", _submit_thread_job)
-    _wrap_method(ProcessPoolExecutor, "submit", _create_future)
+    _wrap_method(ProcessPoolExecutor, "__init__", _create_pool)
+    _wrap_method(ProcessPoolExecutor, "submit", _submit_process_job)
+    _wrap_method(Pool, "__init__", _create_pool)
+    _wrap_method(ApplyResult, "__init__", _create_pool_result)
+    _wrap_method(IMapIterator, "__init__", _create_pool_result)
+    run_command = os.system
+    _wrap_method(os, "system", _run_shell_command)
+    for module in sys.modules.copy().values():  # For `from os import system`, and for pickle.
+        if issubclass(type(module), ModuleType):
+            variables = object.__getattribute__(module, "__dict__")  # It loads no lazy module.
+            if variables.get("system") is run_command:
+                variables["system"] = os.system
 
 
-def _wrap_method(owner: type, name: str, wrapper: Callable[..., object]) -> None:
+def _wrap_method(owner: object, name: str, wrapper: Callable[..., object]) -> None:
     if (owner, name) in _wrapped_functions:
         return
     original = getattr(owner, name)

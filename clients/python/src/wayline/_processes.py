@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 BACKUP_VARIABLE = "WAYLINE_BACKUP_SETTINGS"
 _POLL_INTERVAL = 0.02
+_READ_BYTES = 4096
 
 
 class _Process(NamedTuple):
@@ -23,7 +24,12 @@ class _Process(NamedTuple):
 def read_process_file(process_id: int, name: str) -> bytes:
     """Returns no bytes if the process has ended, or the system has no `/proc`."""
     try:
-        return Path(f"/proc/{process_id}/{name}").read_bytes()
+        # Each task reads one, and `Path.read_bytes` takes several times as long.
+        descriptor = os.open(f"/proc/{process_id}/{name}", os.O_RDONLY)
+        try:
+            return b"".join(iter(lambda: os.read(descriptor, _READ_BYTES), b""))
+        finally:
+            os.close(descriptor)
     except OSError:
         return b""
 

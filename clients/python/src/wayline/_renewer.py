@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any, TypeVar
 
+from ._background import THREAD_START_DELAY, thread_starter
 from ._backup import NO_KILL, KillOrder, Slot
 from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
 from ._clock import jitter, read_clock
@@ -29,42 +30,8 @@ logger = logging.getLogger("wayline")
 
 _LAPSE_REASON = "no renewal was confirmed before it expired"
 _MAX_RENEWAL_DELAY = 0.5
-_THREAD_START_DELAY = 0.25
 
 _T = TypeVar("_T")
-
-
-class _ThreadStarter:
-    """Starts renewal threads after a delay, which spares a short task the cost of one."""
-
-    def __init__(self) -> None:
-        self._reset_state()
-        os.register_at_fork(after_in_child=self._reset_state)
-
-    def add_renewer(self, renewer: "Renewer") -> None:
-        with self._lock:
-            if not self._renewers:
-                timer = threading.Timer(_THREAD_START_DELAY, self._start_threads)
-                timer.daemon = True
-                timer.start()
-            self._renewers.append(renewer)
-
-    def _reset_state(self) -> None:
-        self._lock = create_reentrant_lock()  # A signal handler can acquire a lease.
-        self._renewers: list[Renewer] = []
-
-    def _start_threads(self) -> None:
-        with self._lock:
-            renewers, self._renewers = self._renewers, []
-        for renewer in renewers:
-            if renewer.peek_remaining() is not None:
-                try:
-                    renewer.start_thread()
-                except RuntimeError as error:
-                    renewer.stop(f"its renewal thread could not start: {error}")
-
-
-_thread_starter = _ThreadStarter()
 
 
 class Renewer:
@@ -115,8 +82,8 @@ class Renewer:
             except WaylineError as error:
                 if isinstance(error, LeaseLostError) or not self._caller.resume_timeout:
                     self.stop(f"its grant arrived late and its renewal failed with {error}")
-        if self.expires_at - read_clock() > self._ttl * 2 / 3 + 2 * _THREAD_START_DELAY:
-            _thread_starter.add_renewer(self)
+        if self.expires_at - read_clock() > self._ttl * 2 / 3 + 2 * THREAD_START_DELAY:
+            thread_starter.schedule_start(self._start_thread_if_held)
         else:
             self.start_thread()
         self.check_valid()
@@ -312,6 +279,13 @@ class Renewer:
         except (OutcomeUnknownError, UnavailableError):
             self.observe_validity()
             raise
+
+    def _start_thread_if_held(self) -> None:
+        if self.peek_remaining() is not None:
+            try:
+                self.start_thread()
+            except RuntimeError as error:
+                self.stop(f"its renewal thread could not start: {error}")
 
     def _get_resume_timeout(self) -> float:
         may_have_seen_lapse = self._lapse_observer_count or self._is_expiry_known

@@ -54,7 +54,7 @@ class Task(LeaseHandle):
         self._receipt = message.receipt
         self._queue_path = queue_path
         self._needs_completion = True
-        self._has_timed_out = False
+        self._is_taken_over = False  # The worker has ended the lease, to end the handler's work.
         self._was_stopped = False
         self._is_grace_period_over: Callable[[], bool] = lambda: False
         self._visibility = visibility
@@ -182,7 +182,7 @@ class Task(LeaseHandle):
 
     def _is_interrupted(self) -> bool:
         is_lost = self._renewer.get_loss_reason() is not None
-        return self._was_stopped or (is_lost and not self._has_timed_out)
+        return self._was_stopped or (is_lost and not self._is_taken_over)
 
     def _return_to_queue(self, cause: BaseException | None, *, refund_attempt: bool) -> None:
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""

@@ -1,19 +1,25 @@
-"""Ends a handler's work at its `task_timeout` or `grace_period`, and holds its key until then.
+"""Ends a handler's work after a limit, an exception or a loss, and holds its key until then.
 
 See journal/decisions/ending-a-handlers-work.md.
 """
 
 import asyncio
+import contextlib
+import functools
 import math
 import os
 import signal
 import threading
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from ._background import thread_starter
 from ._backup import KillOrder, Slot
 from ._caller import close_all_callers
 from ._clock import read_clock
+from ._error_text import format_error
+from ._handler_results import check_finished
 from ._handler_work import HandlerWork, record_work
 from ._interrupters import HandlerInterrupt, Interrupter, create_interrupter
 from ._notifier import Notifier
@@ -27,6 +33,11 @@ _MIN_WAIT_DURATION = 0.01
 _MAX_WAIT_DURATION = 0.25
 _SCAN_INTERVAL = 0.1
 _MAX_TERMINATION_DURATION = 5.0
+_MAX_KILL_ERROR_LENGTH = 400  # The backup process's record holds 8 KiB of JSON.
+
+
+class HandlerCancelledError(BaseException):
+    """The worker was cancelled. Its `__cause__` is the handler's exception, if any."""
 
 
 @dataclass(frozen=True)
@@ -40,24 +51,27 @@ class HandlerLimits:
 
 
 class TaskTimer:
-    """Calls a handler once on this thread, while another thread watches its limits."""
+    """Calls a handler once on this thread, while another watches its limits and lease."""
 
     def __init__(
         self,
         task: Task,
+        handler: Callable[[Task], object],
         limits: HandlerLimits,
-        is_grace_period_over: Callable[[], bool],
+        is_grace_period_over: Callable[[], bool] | None,
         backup_slot: Slot | None,
     ) -> None:
         self._task = task
         self._limits = limits
-        self._is_grace_period_over = is_grace_period_over
+        self._handler = handler
+        self._has_limit = limits.task_timeout < math.inf or is_grace_period_over is not None
+        self._is_grace_period_over = is_grace_period_over or (lambda: False)
         self._backup_slot = backup_slot
         self._timeout_at = task._renewer.read_running_clock() + limits.task_timeout
         self._error = TimeoutError(
             f"the handler exceeded its task_timeout of {limits.task_timeout} s"
         )
-        self._work = HandlerWork()
+        self._work = HandlerWork(handler)
         self._interrupter = Interrupter()
         self._notifier = Notifier()
         # Each thread's decision whether the handler is overdue. The first one counts.
@@ -65,21 +79,45 @@ class TaskTimer:
         self._has_returned = False
         self._has_work_ended = False
 
-    def call_handler(self, handler: Callable[[Task], object]) -> object:
-        """After a limit, raises `TimeoutError` once the handler's work has ended."""
+    def call_handler(self) -> object:
+        """Raises only once the handler's work has ended. After a limit it raises `TimeoutError`."""
+        try:
+            result = self._call_within_limits() if self._has_limit else self._call_without_limits()
+            check_finished(result)
+        except BaseException as error:
+            self._end_abandoned_work(error)
+            raise
+        self._end_abandoned_work(None)
+        return result
+
+    def _call_without_limits(self) -> object:
+        thread_starter.schedule_start(functools.partial(self._watch_if_running, weakref.ref(self)))
+        try:
+            with record_work(self._work):
+                return self._handler(self._task)
+        finally:
+            self._has_returned = True
+            self._notifier.notify_all()
+
+    def _call_within_limits(self) -> object:
         delay = self._limits.task_timeout + self._limits.kill_delay
-        self._task._renewer.set_backup(self._backup_slot, self._create_kill_order(delay))
-        watcher = threading.Thread(target=self._watch_handler, name="wayline-timer", daemon=True)
+        self._task._renewer.set_backup(self._backup_slot, self._create_timeout_order(delay))
+        watcher = _create_watcher(self._watch_handler)
         try:
             try:
                 watcher.start()
                 if self._limits.uses_interrupt:
                     self._interrupter = create_interrupter(self._is_overdue)
                 with record_work(self._work):
-                    result = handler(self._task)
+                    result = self._handler(self._task)
             finally:
                 self._disarm_timer()
-        except (HandlerInterrupt, Exception, asyncio.CancelledError) as error:
+        except (
+            HandlerInterrupt,
+            HandlerCancelledError,
+            Exception,
+            asyncio.CancelledError,
+        ) as error:
             if self._record_return():
                 raise self._error.with_traceback(error.__traceback__) from None
             raise
@@ -92,6 +130,36 @@ class TaskTimer:
         if self._record_return():
             raise self._error
         return result
+
+    @staticmethod
+    def _watch_if_running(reference: "weakref.ref[TaskTimer]") -> None:
+        if (timer := reference()) and not timer._has_returned:
+            with contextlib.suppress(RuntimeError):  # The work then ends when the handler returns.
+                _create_watcher(timer._wait_for_limit).start()
+
+    def _end_abandoned_work(self, error: BaseException | None) -> None:
+        """Ends what a handler has left running, unless it has succeeded or ended its task."""
+        task, renewer = self._task, self._task._renewer
+        if renewer.is_inherited() or self._has_work_ended:
+            return
+        loss_reason = renewer.get_loss_reason()
+        has_failed = error is not None and task._needs_completion
+        if not (loss_reason or has_failed) or not self._work.find_remaining():
+            return
+        cause = (loss_reason or format_error(error))[:_MAX_KILL_ERROR_LENGTH]
+        order = KillOrder(
+            self._limits.kill_delay,
+            f"{cause}; the handler's work did not end, so its process was killed",
+            task._is_interrupted() or isinstance(error, HandlerCancelledError | KeyboardInterrupt),
+        )
+        task._is_taken_over = loss_reason is None
+        try:
+            with renewer.take_over("its handler has failed", order):
+                self._work.signal_processes(signal.SIGKILL if loss_reason else signal.SIGTERM)
+                self._wait_and_kill(read_clock() + self._limits.kill_delay, cause)
+        except BaseException:
+            self._work.processes.send_signal(signal.SIGKILL)  # The process is about to exit.
+            raise
 
     def _disarm_timer(self) -> None:
         if not self._task._renewer.is_inherited():
@@ -121,16 +189,43 @@ class TaskTimer:
     def _is_overdue(self) -> bool:
         return self._get_remaining() <= 0 or self._is_grace_period_over()
 
+    def _wait_for_limit(self) -> float:
+        """Returns the time left until `task_timeout`, at a limit or the handler's return.
+
+        Meanwhile another worker can get the key, so subprocesses are stopped while the lease is
+        suspended, and killed once it is lost.
+        """
+        renewer, deadline, are_stopped = self._task._renewer, math.inf, False
+        try:
+            while (remaining := min(self._get_remaining(), deadline - read_clock())) > 0:
+                if self._has_returned or self._is_grace_period_over():
+                    break
+                validity = renewer.peek_remaining()
+                if validity is None:
+                    # The running clock of an ended lease stands still, but its handler can hang.
+                    deadline = read_clock() + remaining
+                if renewer.get_loss_reason():
+                    self._work.find_remaining()
+                    self._work.signal_processes(signal.SIGKILL)
+                elif validity == 0 and not renewer.may_have_ended():
+                    are_stopped = True
+                    self._work.update_processes()
+                    self._work.processes.send_signal(signal.SIGSTOP)
+                elif are_stopped:
+                    are_stopped = False
+                    self._work.processes.send_signal(signal.SIGCONT)
+                duration = min(remaining, validity or math.inf, _MAX_WAIT_DURATION)
+                self._notifier.wait_for(
+                    lambda: self._has_returned, max(duration, _MIN_WAIT_DURATION)
+                )
+        finally:
+            if are_stopped:
+                number = signal.SIGKILL if renewer.get_loss_reason() else signal.SIGCONT
+                self._work.processes.send_signal(number)
+        return remaining
+
     def _watch_handler(self) -> None:
-        deadline = math.inf
-        while (remaining := min(self._get_remaining(), deadline - read_clock())) > 0:
-            if self._has_returned or self._is_grace_period_over():
-                break
-            if self._task._renewer.peek_remaining() is None:
-                # The running clock of an ended lease stands still, but its handler can hang too.
-                deadline = read_clock() + remaining
-            duration = min(max(remaining, _MIN_WAIT_DURATION), _MAX_WAIT_DURATION)
-            self._notifier.wait_for(lambda: self._has_returned, duration)
+        remaining = self._wait_for_limit()
         self._decisions.append(True)
         if not self._decisions[0]:
             return
@@ -141,23 +236,29 @@ class TaskTimer:
         kill_delay = self._limits.kill_delay if self._task._needs_completion else math.inf
         try:
             with self._task._renewer.take_over(
-                str(self._error), self._create_kill_order(kill_delay)
+                str(self._error), self._create_timeout_order(kill_delay)
             ):
                 self._end_work(read_clock() + kill_delay)
         finally:
             self._has_work_ended = True
             self._notifier.notify_all()
 
-    def _create_kill_order(self, delay: float) -> KillOrder:
+    def _create_timeout_order(self, delay: float) -> KillOrder:
         error = f"TimeoutError: {self._error}, and did not end, so its process was killed"
         return KillOrder(delay, error, refund_attempt=self._task._was_stopped)
 
     def _end_work(self, exit_at: float) -> None:
         """Returns once the handler has returned, and nothing that it started still runs."""
+        for thread in self._work.library_threads:
+            self._work.add_job(thread)
         self._work.find_remaining()  # The handler's cleanup could leave orphans.
-        self._task._has_timed_out = True
+        self._task._is_taken_over = True
+        self._work.terminate_own_pools()  # Before the handler's cleanup can do so concurrently.
         self._interrupter.send_interrupt()
         self._work.processes.send_signal(signal.SIGTERM)
+        self._wait_and_kill(exit_at, str(self._error))
+
+    def _wait_and_kill(self, exit_at: float, cause: str) -> None:
         kill_at = read_clock() + min(_MAX_TERMINATION_DURATION, self._limits.kill_delay / 2)
         is_reported = False
         while True:
@@ -171,19 +272,19 @@ class TaskTimer:
                 return
             if read_clock() >= kill_at:
                 # The process's end would free the key beside a subprocess of another user.
-                if self._work.processes.send_signal(signal.SIGKILL) and read_clock() >= exit_at:
-                    self._exit_process()
+                if self._work.signal_processes(signal.SIGKILL) and read_clock() >= exit_at:
+                    self._exit_process(cause)
                 if not is_reported:
                     is_reported = True
                     message = "the task with key %r keeps its key until its work has ended: %s"
-                    logger.error(message, self._task.key, self._error)
+                    logger.error(message, self._task.key, cause)
             self._notifier.wait_for(lambda: False, scan_at - read_clock())
 
-    def _exit_process(self) -> None:
+    def _exit_process(self, cause: str) -> None:
         """Nothing else ends a thread. The backup process then returns this process's tasks."""
         message = (
-            f"wayline: exiting, because the handler of the task with key {self._task.key!r} still"
-            f" runs {self._limits.kill_delay} s (kill_delay) after this error: {self._error}\n"
+            f"wayline: exiting, because the work of the task with key {self._task.key!r} still"
+            f" runs {self._limits.kill_delay} s (kill_delay) after this error: {cause}\n"
         )
         try:
             close_all_callers()  # Another handler must not complete when its subprocess is killed.
@@ -191,3 +292,7 @@ class TaskTimer:
             os.write(2, message.encode(errors="replace"))  # The handler may hold a lock of logging.
         finally:
             os._exit(_EXIT_STATUS)
+
+
+def _create_watcher(watch: Callable[[], object]) -> threading.Thread:
+    return threading.Thread(target=watch, name="wayline-timer", daemon=True)

@@ -2,7 +2,6 @@
 
 import inspect
 import itertools
-import math
 import os
 import signal
 import traceback
@@ -15,11 +14,11 @@ from ._backup import Slot
 from ._clock import jitter
 from ._consumer import Consumer
 from ._errors import AccessDeniedError, DataCorruptedError, OutcomeUnknownError, UnavailableError
-from ._handler_results import DeferredWorkError, check_finished, create_completion
+from ._handler_results import DeferredWorkError, create_completion
 from ._notifier import Notifier
 from ._renewer import logger
 from ._task import Task
-from ._task_timer import HandlerLimits, TaskTimer
+from ._task_timer import HandlerCancelledError, HandlerLimits, TaskTimer
 from ._worker_group import WorkerGroup
 
 # An idle worker notices its stop event after at most this many seconds.
@@ -141,16 +140,16 @@ class Worker:
                 task._refund_attempt(None)
                 return None
             try:
-                if self.limits.task_timeout == math.inf and self.group.grace_period is None:
-                    result = self.handler(task)
-                else:
-                    is_over = self.group.is_grace_period_over
-                    timer = TaskTimer(task, self.limits, is_over, self.backup_slot)
-                    result = timer.call_handler(self.handler)
-                check_finished(result)
+                has_grace_period = self.group.grace_period is not None
+                is_over = self.group.is_grace_period_over if has_grace_period else None
+                timer = TaskTimer(task, self.handler, self.limits, is_over, self.backup_slot)
+                result = timer.call_handler()
                 if not task._needs_completion or task._renewer.is_inherited():
                     return None
                 completion = create_completion(result)
+            except HandlerCancelledError as error:
+                task._refund_attempt(error.__cause__)
+                return None
             except BaseException as error:
                 if _ends_worker(error):
                     task._refund_attempt(error)

@@ -10,6 +10,7 @@ from typing import Any
 from .. import _client, _group, _lease, _queue, _task
 from .._background import REFUND_TIMEOUT, delay_exit, run_cleanup, start_thread
 from .._clock import read_clock
+from .._code_origin import get_package
 from .._models import KeyInfo, Message
 from .._protocol import DEFAULT_TTL
 from .._task_timer import DEFAULT_KILL_DELAY
@@ -93,6 +94,8 @@ class Queue(Wrapper[_queue.Queue]):
             completion = HandlerCall(loop, track_handler, task).run_handler(cancelled)
             handled_tasks_by_thread[threading.get_ident()] = task
             return completion
+
+        call_handler.__module__ = get_package(handler)  # It identifies the application's code.
 
         def is_stopping() -> bool:
             return cancelled.is_set() or loop.is_closed() or (stop is not None and stop.is_set())

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Awaitable, Callable
 
 from .. import _task
+from .._task_timer import HandlerCancelledError
 from ._lease import Task
 
 _POLL_INTERVAL = 0.1
@@ -35,16 +36,15 @@ class HandlerCall:
         was_cancelled = False
         while not self._ended.wait(_POLL_INTERVAL):
             if self._loop.is_closed():  # The handler never runs again.
-                self._task._refund_attempt(None)
+                self._task._was_stopped = True
                 raise RuntimeError("the event loop was closed while a handler was running")
-            is_over = self._task._is_interrupted() or self._task._has_timed_out
+            is_over = self._task._is_interrupted() or self._task._is_taken_over
             if (is_over or worker_cancelled.is_set()) and not was_cancelled:
                 was_cancelled = True
                 self._loop.call_soon_threadsafe(lambda: self._asyncio_task.cancel())
         # A handler that suppresses its cancellation has not finished its work either.
         if worker_cancelled.is_set() and (self._error or was_cancelled):
-            self._task._refund_attempt(self._error)
-            return None
+            raise HandlerCancelledError from self._error
         if self._error:
             raise self._error
         return self._result

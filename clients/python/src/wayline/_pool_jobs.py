@@ -1,0 +1,74 @@
+"""A handler's job in a `multiprocessing` pool or a `ProcessPoolExecutor`.
+
+Neither has a public list of its workers or jobs, so this reads their private attributes.
+"""
+
+import concurrent.futures
+import contextlib
+import threading
+from multiprocessing.pool import ApplyResult, Pool
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+from ._background import ThreadStartError, start_thread
+
+# The ID of the handler's call that created the pool, until anything else uses the pool.
+OWNER_ATTRIBUTE = "_wayline_owner"
+_TERMINATION_TIMEOUT = 1.0
+
+
+def record_pool_use(pool: object, call_id: str | None) -> None:
+    if getattr(pool, OWNER_ATTRIBUTE, None) != call_id:
+        setattr(pool, OWNER_ATTRIBUTE, None)
+
+
+class PoolJob:
+    def __init__(self, pool: Any, result: Any, call_id: str) -> None:
+        self._pool = pool
+        self._result = result
+        self._call_id = call_id
+        # An executor drops this attribute at its shutdown.
+        self._workers = getattr(pool, "_pool" if isinstance(pool, Pool) else "_processes")
+
+    def is_running(self) -> bool:
+        if not isinstance(self._pool, Pool):
+            return not self._result.done()
+        # A terminated pool keeps its unfinished jobs, and its threads end only after theirs.
+        return self._result._job in self._result._cache and (
+            not self._is_terminated() or any(map(is_worker_alive, self._list_workers()))
+        )
+
+    def list_own_processes(self) -> list[BaseProcess]:
+        workers = self._list_workers() if self._is_pool_private() else []
+        return [worker for worker in workers if isinstance(worker, BaseProcess)]
+
+    def terminate_own_pool(self) -> None:
+        """Precedes any signal: a `Pool` replaces a killed worker, which can keep its locks."""
+        pool: Any = self._pool
+        if not isinstance(pool, Pool) or not self._is_pool_private():
+            return
+        if not self._is_terminated():
+            with contextlib.suppress(ThreadStartError):  # It blocks if a worker ignores SIGTERM.
+                concurrent.futures.wait([start_thread(pool.terminate)], _TERMINATION_TIMEOUT)
+        result: Any = self._result
+        if isinstance(self._result, ApplyResult) and not result.ready():  # `get` would never end.
+            result._success, result._value = False, RuntimeError("the pool was terminated")
+            result._event.set()
+
+    def _is_pool_private(self) -> bool:
+        return getattr(self._pool, OWNER_ATTRIBUTE, None) == self._call_id
+
+    def _is_terminated(self) -> bool:
+        return bool(self._pool._state == "TERMINATE")
+
+    def _list_workers(self) -> list[Any]:
+        return list(self._workers.values() if isinstance(self._workers, dict) else self._workers)
+
+
+def is_worker_alive(worker: threading.Thread | BaseProcess) -> bool:
+    if isinstance(worker, threading.Thread):
+        # In Python 3.10 and 3.11, an exception inside `join` makes `is_alive` false too early.
+        return worker in threading.enumerate()
+    with contextlib.suppress(AssertionError, ValueError):  # It is inherited or closed.
+        return worker.is_alive()
+    return False
