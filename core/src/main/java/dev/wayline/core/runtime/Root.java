@@ -81,8 +81,12 @@ public final class Root {
     void recoverFromException(RuntimeException exception);
   }
 
-  /** A version that is ready to be written. */
-  record Commit(long sequence, ByteString body, CommitWaiters waiters) {}
+  /** A version, without its content, and what waits for it. */
+  record Commit(RootVersion header, long changeCount, CommitWaiters waiters) {
+    long getSequence() {
+      return header.getSequence();
+    }
+  }
 
   Root(RootId id, LoopContext context, Writer writer, RootStalls stalls, RootVersion version) {
     Storage storage = context.storage();
@@ -341,15 +345,19 @@ public final class Root {
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()
         .forEach(object -> waiters.actions.add(() -> getStager().deleteObject(object)));
-    ByteString body = RootCodec.encodeRoot(next.version());
-    Commit commit = new Commit(content.getSequence(), body, waiters);
+    Commit commit = new Commit(next.version().build(), committedChangeCount, waiters);
     waiters = new CommitWaiters();
     return commit;
   }
 
-  void markConfirmed() {
+  /** Returns the root object of {@code commit}, which must have been built in this task. */
+  ByteString encodeVersion(Commit commit) {
+    return RootCodec.encodeRoot(content.addContent(commit.header().toBuilder()));
+  }
+
+  void markConfirmed(Commit commit) {
     isConfirmed = true;
-    confirmedChangeCount = committedChangeCount;
+    confirmedChangeCount = commit.changeCount();
   }
 
   /** Frees the space that a busy root would free with its next writes. */

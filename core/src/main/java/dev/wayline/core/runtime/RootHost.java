@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The committers of one loop, and the admission control in front of them. */
+/** The cached roots of one loop, and the admission control in front of them. */
 public final class RootHost {
   private static final long EVICTION_INTERVAL_MILLIS = 250;
   private static final long MAX_OPEN_BYTES = 128 << 20;
@@ -45,8 +45,8 @@ public final class RootHost {
   private final MachineFactory machines;
   private final Consumer<Call> rerouter;
 
-  private final Map<RootId, Committer> committers = new HashMap<>();
-  private final SequencedSet<Committer> recentKeys = new LinkedHashSet<>();
+  private final Map<RootId, RootCache> caches = new HashMap<>();
+  private final SequencedSet<RootCache> recentKeys = new LinkedHashSet<>();
 
   /** The changes of owners in the last {@link GracePeriods#MAX_GRACE_MILLIS}. */
   private final Deque<Move> recentMoves = new ArrayDeque<>();
@@ -69,13 +69,11 @@ public final class RootHost {
             storage,
             format,
             new ServiceClock(
-                storage.loop(),
-                storage.stalls(),
-                new VersionPoller(storage, committers)::countTick),
+                storage.loop(), storage.stalls(), new VersionPoller(storage, caches)::countTick),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new EvictedDeadlines(
                 storage.loop(),
-                (id, evictionMillis) -> addCommitter(id).startForDeadline(evictionMillis)),
+                (id, evictionMillis) -> addCache(id).startForDeadline(evictionMillis)),
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
             new CommitPacer(storage.loop()));
@@ -84,27 +82,27 @@ public final class RootHost {
   public void submitCall(Call call) {
     storage.counters().incrementCounter(Counter.COMMANDS);
     evictUnderPressure();
-    Committer committer = committers.get(call.getRootId());
+    RootCache cache = caches.get(call.getRootId());
     int dataBytes = getDataBytes(call.getCommand());
-    if (isOverloaded(call, committer, dataBytes)) {
+    if (isOverloaded(call, cache, dataBytes)) {
       call.sendFailure(FailureCode.OVERLOADED, "exceeds what the server or the store can take now");
       return;
     }
-    if (committer == null) {
-      committer = addCommitter(call.getRootId());
-      committer.start(call.getPriority(), findMoveMillis(call.getRootId()));
+    if (cache == null) {
+      cache = addCache(call.getRootId());
+      cache.start(call.getPriority(), findMoveMillis(call.getRootId()));
     }
-    Committer target = committer;
+    RootCache target = cache;
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;
     call.setFinishListener(
         () -> {
           openBytes -= dataBytes + CALL_OVERHEAD_BYTES;
-          target.removeCall(call);
+          target.getOpenCalls().removeCall(call);
         });
     call.startDeadlineTimer();
-    committer.submitCall(call, dataBytes);
+    cache.submitCall(call, dataBytes);
     if (call.getRootId().isSingleKey()) {
-      recentKeys.addLast(committer);
+      recentKeys.addLast(cache);
       if (recentKeys.size() > MAX_RECENT_KEY_COUNT) {
         recentKeys.removeFirst().evictIfUnused();
       }
@@ -113,14 +111,14 @@ public final class RootHost {
 
   /** Returns whether {@code root} is in memory or being loaded. */
   public boolean hasRoot(RootId root) {
-    return committers.containsKey(root);
+    return caches.containsKey(root);
   }
 
   /** Retires the cached roots that match {@code isForeign}. */
   public void retireRoots(Predicate<RootId> isForeign) {
     context.evictedDeadlines().cancelReloads(isForeign);
-    List<RootId> ids = committers.keySet().stream().filter(isForeign).toList();
-    ids.forEach(id -> requireNonNull(committers.remove(id)).retireRoot());
+    List<RootId> ids = caches.keySet().stream().filter(isForeign).toList();
+    ids.forEach(id -> requireNonNull(caches.remove(id)).retireRoot());
   }
 
   /** Stops the roots' clocks while {@code outage} lasts. */
@@ -131,26 +129,26 @@ public final class RootHost {
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
     recentMoves.addLast(new Move(hasMoved, storage.loop().getMonotonicMillis()));
     storage.loop().schedule(GracePeriods.MAX_GRACE_MILLIS, recentMoves::removeFirst);
-    committers.values().forEach(committer -> committer.onOwnersChanged(hasMoved));
+    caches.values().forEach(cache -> cache.onOwnersChanged(hasMoved));
   }
 
   /** Commits each key that has open calls, which reveals the writes of another server. */
   public void confirmAwaitedKeys() {
-    committers.forEach(
-        (id, committer) -> {
-          if (id.isSingleKey() && committer.hasOpenCalls()) {
-            committer.requestCommit();
+    caches.forEach(
+        (id, cache) -> {
+          if (id.isSingleKey() && !cache.getOpenCalls().isEmpty()) {
+            cache.requestCommit();
           }
         });
   }
 
   public ServerStatus getStatus() {
-    ServerStatus.Builder status = ServerStatus.newBuilder().setCachedRootCount(committers.size());
+    ServerStatus.Builder status = ServerStatus.newBuilder().setCachedRootCount(caches.size());
     // Thousands of key roots are cached, and only one with waiters has a status.
-    committers.forEach(
-        (id, committer) -> {
-          if (!id.isSingleKey() || committer.hasOpenCalls()) {
-            committer.addStatus(status);
+    caches.forEach(
+        (id, cache) -> {
+          if (!id.isSingleKey() || !cache.getOpenCalls().isEmpty()) {
+            cache.addStatus(status);
           }
         });
     return status
@@ -159,12 +157,12 @@ public final class RootHost {
         .build();
   }
 
-  private Committer addCommitter(RootId id) {
+  private RootCache addCache(RootId id) {
     context.evictedDeadlines().cancelReload(id);
-    Committer committer =
-        new Committer(id, context, machines, (closed, calls) -> onClosed(id, closed, calls));
-    committers.put(id, committer);
-    return committer;
+    RootCache cache =
+        new RootCache(id, context, machines, (closed, calls) -> onClosed(id, closed, calls));
+    caches.put(id, cache);
+    return cache;
   }
 
   private OptionalLong findMoveMillis(RootId id) {
@@ -183,15 +181,15 @@ public final class RootHost {
       // A shard or the catalog would be loaded again at once, and has no memory that is only
       // cached.
       List.copyOf(
-              Maps.filterKeys(committers, id -> id.isSingleKey() || id.kind() == RootRef.Kind.QUEUE)
+              Maps.filterKeys(caches, id -> id.isSingleKey() || id.kind() == RootRef.Kind.QUEUE)
                   .values())
-          .forEach(Committer::evictIfUnused);
+          .forEach(RootCache::evictIfUnused);
     }
   }
 
-  private void onClosed(RootId id, Committer committer, List<Call> openCalls) {
-    committers.remove(id, committer);
-    recentKeys.remove(committer);
+  private void onClosed(RootId id, RootCache cache, List<Call> openCalls) {
+    caches.remove(id, cache);
+    recentKeys.remove(cache);
     for (Call call : openCalls) {
       openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
       call.resetRoute();
@@ -199,7 +197,7 @@ public final class RootHost {
     }
   }
 
-  private boolean isOverloaded(Call call, @Nullable Committer committer, int dataBytes) {
+  private boolean isOverloaded(Call call, @Nullable RootCache cache, int dataBytes) {
     int headroomFactor =
         switch (call.getPriority()) {
           case CONTROL, RENEWAL -> 3;
@@ -213,7 +211,7 @@ public final class RootHost {
       storage.counters().incrementCounter(Counter.MEMORY_REFUSALS);
       return true;
     }
-    return committer != null && dataBytes > 0 && committer.isFull(MAX_ROOT_BYTES * headroomFactor);
+    return cache != null && dataBytes > 0 && cache.isFull(MAX_ROOT_BYTES * headroomFactor);
   }
 
   /** A dequeue needs only a record here; its partition admits the deliveries when it has some. */

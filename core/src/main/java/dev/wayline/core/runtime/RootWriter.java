@@ -30,7 +30,8 @@ final class RootWriter implements Cancellable {
 
   private final String name;
   private final Storage storage;
-  private final Root.Commit commit;
+  private final long sequence;
+  private final ByteString body;
   private final Runnable onFailedRequest;
   private final Consumer<Result> callback;
   private @Nullable StoreRequest<PutResult> write;
@@ -58,12 +59,14 @@ final class RootWriter implements Cancellable {
   RootWriter(
       RootId id,
       Storage storage,
-      Root.Commit commit,
+      long sequence,
+      ByteString body,
       Runnable onFailedRequest,
       Consumer<Result> callback) {
     this.name = ObjectNames.getRootName(id);
     this.storage = storage;
-    this.commit = commit;
+    this.sequence = sequence;
+    this.body = body;
     this.onFailedRequest = onFailedRequest;
     this.callback = callback;
   }
@@ -73,8 +76,7 @@ final class RootWriter implements Cancellable {
     write =
         storage
             .store()
-            .putRoot(
-                name, commit.body(), precondition, baseWriteMillis, priority, this::handleWrite);
+            .putRoot(name, body, precondition, baseWriteMillis, priority, this::handleWrite);
   }
 
   void raisePriority(Priority priority) {
@@ -106,7 +108,7 @@ final class RootWriter implements Cancellable {
     } else if (!request.isAmbiguous()) {
       callback.accept(new Lost());
     } else if (storage.config().hasMd5Tags()) {
-      callback.accept(new Predicted(Digests.computeMd5Hex(commit.body())));
+      callback.accept(new Predicted(Digests.computeMd5Hex(body)));
     } else {
       read = storage.store().getObject(name, Priority.URGENT, this::handleRead);
     }
@@ -114,7 +116,7 @@ final class RootWriter implements Cancellable {
   }
 
   private boolean handleRead(GetResult result, StoreRequest<GetResult> request) {
-    if (result instanceof Found found && found.body().equals(commit.body())) {
+    if (result instanceof Found found && found.body().equals(body)) {
       callback.accept(new Committed(found.tag()));
       return true;
     }
@@ -126,10 +128,11 @@ final class RootWriter implements Cancellable {
     return false;
   }
 
-  private boolean isOlder(ByteString body) {
+  private boolean isOlder(ByteString foundBody) {
     try {
-      return Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser()).getSequence()
-          < commit.sequence();
+      return Envelope.decodeObject(foundBody, Envelope.Kind.ROOT, RootVersion.parser())
+              .getSequence()
+          < sequence;
     } catch (CorruptObjectException e) {
       return false; // The reload reports it.
     }

@@ -26,14 +26,14 @@ final class VersionPoller {
   private static final int MAX_READ_COUNT = 4;
 
   private final Storage storage;
-  private final Map<RootId, Committer> committers;
+  private final Map<RootId, RootCache> caches;
   private final SequencedSet<RootId> dueRoots = new LinkedHashSet<>();
   private long tickCount;
   private int readCount;
 
-  VersionPoller(Storage storage, Map<RootId, Committer> committers) {
+  VersionPoller(Storage storage, Map<RootId, RootCache> caches) {
     this.storage = storage;
-    this.committers = committers;
+    this.caches = caches;
   }
 
   void countTick() {
@@ -44,12 +44,12 @@ final class VersionPoller {
       dueRoots.clear();
       return;
     }
-    dueRoots.retainAll(committers.keySet());
-    committers.forEach(
-        (id, committer) -> {
+    dueRoots.retainAll(caches.keySet());
+    caches.forEach(
+        (id, cache) -> {
           // Its calls may have arrived before the split was known.
-          committer.reportOpenCalls();
-          if (recordWaits(committer)) {
+          cache.getOpenCalls().reportCalls();
+          if (recordWaits(cache)) {
             dueRoots.add(id);
           }
         });
@@ -57,11 +57,11 @@ final class VersionPoller {
   }
 
   /** Records the queues that consumers wait for, and returns whether a client awaits the root. */
-  private boolean recordWaits(Committer committer) {
+  private boolean recordWaits(RootCache cache) {
     RootConflicts conflicts = storage.stalls().getConflicts();
     long expiryMillis = storage.loop().getMonotonicMillis() + 2 * INTERVAL_MILLIS;
     boolean isAwaited = false;
-    for (Call call : committer.getOpenCalls()) {
+    for (Call call : cache.getOpenCalls().getCalls()) {
       Command command = call.getCommand();
       if (command.hasDequeue()) {
         conflicts.recordAwaitedQueue(command.getQueue().getName(), expiryMillis);
@@ -77,7 +77,7 @@ final class VersionPoller {
     return isAwaited;
   }
 
-  private static void compareVersion(Committer committer, ByteString body) {
+  private static void compareVersion(RootCache cache, ByteString body) {
     RootVersion version;
     try {
       version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
@@ -86,20 +86,20 @@ final class VersionPoller {
     }
     ByteString content =
         version.getResident().toByteString().concat(version.getPaged().toByteString());
-    committer.reloadIfChanged(version.getSequence(), Digests.computeMd5Hex(content));
+    cache.reloadIfChanged(version.getSequence(), Digests.computeMd5Hex(content));
   }
 
   private void startReads() {
     while (readCount < MAX_READ_COUNT && !dueRoots.isEmpty()) {
       RootId id = dueRoots.removeFirst();
-      Committer committer = committers.get(id);
-      if (committer != null && committer.isReady()) {
-        readVersion(id, committer);
+      RootCache cache = caches.get(id);
+      if (cache != null && cache.isReady()) {
+        readVersion(id, cache);
       }
     }
   }
 
-  private void readVersion(RootId id, Committer committer) {
+  private void readVersion(RootId id, RootCache cache) {
     readCount++;
     storage
         .store()
@@ -109,7 +109,7 @@ final class VersionPoller {
             (result, _) -> {
               readCount--;
               if (result instanceof Found found) {
-                compareVersion(committer, found.body());
+                compareVersion(cache, found.body());
               }
               startReads();
               return true;

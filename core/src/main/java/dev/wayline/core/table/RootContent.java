@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Everything that a root stores, in mutable form: a loaded version plus the changes since. */
 public final class RootContent {
-  /** The objects of an empty root, its committer and its state machines. */
+  /** The objects of an empty root, its cache and its state machines. */
   private static final int ROOT_MEMORY_BYTES = 3000;
 
   private final RootId id;
@@ -27,7 +27,7 @@ public final class RootContent {
   private final ObjectStager stager;
   private long sequence;
 
-  /** The next version, and the objects to delete once it is committed. */
+  /** The next version without its content, and the objects to delete once it is committed. */
   public record NextVersion(RootVersion.Builder version, List<DataObject> unreferenced) {}
 
   /** Creates content that is usable once a {@link ContentLoader} has succeeded. */
@@ -98,11 +98,14 @@ public final class RootContent {
             .setSequence(++sequence)
             .setEpoch(stager.getEpoch())
             .setClockMs(clockMillis)
-            .setResident(table.resident.toStored())
-            .setPaged(table.paged.toStored());
-    records.addToVersion(version);
-    version.setFeatureLevel(storage.featureLevel().getActiveLevel());
+            .setFeatureLevel(storage.featureLevel().getActiveLevel());
     return new NextVersion(version, unreferenced);
+  }
+
+  /** Completes the {@code version} that {@link #buildNextVersion} has just returned. */
+  public RootVersion.Builder addContent(RootVersion.Builder version) {
+    records.addToVersion(version);
+    return version.setResident(table.resident.toStored()).setPaged(table.paged.toStored());
   }
 
   public void close() {

@@ -287,7 +287,7 @@ class RootContentTest {
     RootContent.NextVersion next = content.buildNextVersion(0);
     next.unreferenced()
         .forEach(object -> objects.remove(ObjectNames.getDataName(RootId.CATALOG, object)));
-    RootVersion version = next.version().build();
+    RootVersion version = content.addContent(next.version()).build();
     compactor.onCommit(version.getSerializedSize());
     return version;
   }

@@ -31,7 +31,7 @@ final class UncaughtExceptionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Committer.onCommitted", "RootWriter.handleWrite"})
+  @ValueSource(strings = {"CommitLoop.onCommitted", "RootWriter.handleWrite"})
   void rootCommitsAgainAfterAnExceptionInTheCallbackOfAWrite(String method) {
     assertThat(enqueueAfterExceptionsIn(method)).anyMatch(Response::hasEnqueue);
   }
