@@ -57,6 +57,7 @@ def create_script_suites() -> list[Stage]:
         ),
         Stage("scripts", [".ci/check-scripts"], ["tools"]),
         Stage("alerts", [".ci/check-alerts"]),
+        Stage("models", [*LOW_PRIORITY, "testing/models/check"]),
     ]
 
 
