@@ -39,7 +39,7 @@ Java has only the first source.
 
 The asyncio tasks and greenlets that a handler leaves behind are cancelled only after it has returned, because a second cancellation would interrupt the cleanup of those that it cancels itself.
 
-**Open.** Python does not wait for daemon threads: libraries start ones that never end, and each would end the process. Java does not see work on other threads. Both have an expected failure.
+**Open.** Python did not wait for daemon threads, because libraries start ones that never end; [it now tells them apart](python-work-after-a-failure.md). Java does not see work on other threads. Both have an expected failure.
 
 ## Interrupts
 

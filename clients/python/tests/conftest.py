@@ -26,6 +26,12 @@ def clear_environment(monkeypatch):
         monkeypatch.delenv(name)
 
 
+@pytest.fixture(autouse=True, scope="session")
+def shorten_backup_idle_timeout():
+    """Each fake cluster has other endpoints, and so another backup process."""
+    wayline._lease_backup._IDLE_TIMEOUT = 1
+
+
 @pytest.fixture
 def suspend_machine(monkeypatch):
     """Returns a function that advances CLOCK_BOOTTIME, and not `time.monotonic`."""

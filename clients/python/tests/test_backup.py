@@ -249,28 +249,110 @@ def test_fork_waits_while_the_backup_process_starts(fake_client, monkeypatch):
     assert events == ["started", "forked"]
 
 
-STALLING_HOLDER = """
-import ctypes, wayline
-
-with wayline.Client().lease("key", ttl=1):
+STALL = """
     ctypes.PyDLL(None).write(1, b"stalled\\n", 8)
     ctypes.PyDLL(None).getchar()
 """
+HOLDER = "import ctypes, wayline\nwith wayline.Client().lease('key', ttl=1) as lease:" + STALL
+TASK_HOLDER = HOLDER.replace("lease('key', ttl=1)", "get_queue('jobs').receive_task(visibility=1)")
+ASYNCIO_HOLDER = f"""
+import asyncio, ctypes, wayline.aio
+async def hold_lease():
+    lease = await wayline.aio.Client().lease("key", ttl=1){STALL}
+asyncio.run(hold_lease())
+"""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="only run_worker renews while the GIL is held"
+@pytest.mark.parametrize(
+    "source",
+    [
+        pytest.param(HOLDER, id="lease"),
+        pytest.param(TASK_HOLDER, id="task"),
+        pytest.param(ASYNCIO_HOLDER, id="asyncio"),
+        pytest.param("import gevent.monkey; gevent.monkey.patch_all()\n" + HOLDER, id="gevent"),
+        pytest.param(
+            "import sys; sys.frozen = True\n" + HOLDER,
+            id="frozen",
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="it has no interpreter to start"
+            ),
+        ),
+    ],
 )
-def test_plain_lease_is_renewed_while_its_holder_has_the_gil(fake):
-    renewals = threading.Semaphore(0)
-    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 1000})
-    fake.set_replies("renew", lambda: renewals.release() or {"valid_for_ms": 1000})
-    with start_program(fake, STALLING_HOLDER) as holder:
+def test_plain_lease_is_renewed_while_its_holder_has_the_gil(fake, source):
+    renewals, validity = threading.Semaphore(0), {"valid_for_ms": 1000}
+    fake.set_replies("acquire", {"token": "7", **validity})
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, **validity}]})
+    fake.set_replies("renew", lambda: renewals.release() or validity)
+    fake.set_replies("extend", lambda: renewals.release() or {"results": [validity]})
+    with start_program(fake, source) as holder:
         assert holder.stdout.readline() == b"stalled\n"
         # On a busy machine, some renewals can precede the stall.
-        for _ in range(len(fake.requests["renew"]) + 3):
+        for _ in range(len(fake.requests["renew"] + fake.requests["extend"]) + 3):
             if not renewals.acquire(timeout=1.5):
                 raise TimeoutError("the lease was not renewed")
+
+
+@pytest.mark.parametrize("signal_number", [None, signal.SIGSTOP, signal.SIGKILL])
+def test_plain_lease_lasts_through_a_stall_unless_its_holder_is_stopped(
+    cluster, client, signal_number
+):
+    key = f"gil-lease-{signal_number}"
+    source = HOLDER.replace("'key', ttl=1", f"{key!r}, ttl=3") + "    assert lease.is_valid"
+    with start_program(cluster, source) as holder:
+        assert holder.stdout.readline() == b"stalled\n"
+        if signal_number:
+            holder.send_signal(signal_number)
+            client.lease(key, wait=60).release()
+        else:
+            with pytest.raises(wayline.LeaseHeldError):
+                client.lease(key, wait=7)
+            holder.communicate(b"x", timeout=60)
+            assert holder.returncode == 0
+
+
+WAITING_HOLDER = """
+import contextlib, ctypes, os, wayline
+
+PR_SET_CHILD_SUBREAPER = 36
+ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, {is_subreaper}, 0, 0, 0)
+with wayline.Client().lease("key"), contextlib.suppress(ChildProcessError):
+    while True:
+        os.wait()
+"""
+
+
+@pytest.mark.parametrize("is_subreaper", [False, True])
+def test_holder_can_wait_until_it_has_no_children(fake, is_subreaper):
+    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 30_000})
+    with start_program(fake, WAITING_HOLDER.format(is_subreaper=is_subreaper)) as holder:
+        assert holder.wait(20) == 0
+
+
+def test_clients_share_a_backup_process_that_ends_once_it_is_idle(fake, fake_client):
+    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 30_000})
+    with wayline.Client(fake.endpoints) as other, fake_client.lease("a"), other.lease("b"):
+        process = wayline._lease_backup._processes[os.getpid(), other._lease_backup._settings_key]
+        assert len(process.used_indexes) == 2
+        wait_until(lambda: not process._has_process_ended())
+    wait_until(process._has_process_ended, timeout=20)
+
+
+CLOSING_HOLDER = """
+import ctypes, wayline
+
+with wayline.Client() as client:
+    lease = client.lease("key", ttl=1)
+while lease.is_valid:
+    ctypes.PyDLL(None).usleep(200_000)
+"""
+
+
+def test_lease_of_a_closed_client_expires_although_its_holder_stalls(fake):
+    fake.set_replies("acquire", {"token": "7", "valid_for_ms": 1000})
+    fake.set_replies("renew", {"valid_for_ms": 1000})
+    with start_program(fake, CLOSING_HOLDER) as holder:
+        assert holder.wait(20) == 0
 
 
 EXITING_ASYNCIO_WORKER = """

@@ -28,6 +28,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
@@ -39,14 +40,15 @@ from ._refunds import create_refund
 from ._settings import resolve_bearer_token, resolve_tls
 from ._transport import Endpoint
 
-_MAX_SLOT_COUNT = 4096
+MAX_SLOT_COUNT = 4096
 _RECORD_BYTES = 8192
 _RECORDS_PER_SLOT = 4
 _RENEWAL, _EXPIRY, _CALL, _CLAIM = range(_RECORDS_PER_SLOT)
-_HEARTBEAT_INDEX = _MAX_SLOT_COUNT * _RECORDS_PER_SLOT
+_HEARTBEAT_INDEX = MAX_SLOT_COUNT * _RECORDS_PER_SLOT
 _RECORD_HEADER = struct.Struct("II")  # The CRC-32 and the length of the JSON that follows.
 _POLL_INTERVAL = 0.1
 _MIN_STALL_DURATION = 0.5
+_MIN_STALL_PER_POLL = 0.02
 # A worker that can run Python code exits by itself.
 _MIN_STALL_BEFORE_KILL = 2.0
 _EXIT_TIMEOUT = 2.0
@@ -165,7 +167,7 @@ class Slot:
         return _read_record(self.memory, _RECORDS_PER_SLOT * self.index + offset)
 
 
-class _BackupProcess:
+class BackupProcess:
     """Keeps a backup process running, and shows it that this process can run Python code."""
 
     def __init__(self, settings: Json) -> None:
@@ -178,6 +180,8 @@ class _BackupProcess:
             self._file = stack.enter_context(tempfile.TemporaryFile())
             self._file.truncate((_HEARTBEAT_INDEX + 1) * _RECORD_BYTES)
             self.memory = mmap.mmap(self._file.fileno(), 0)
+            self._heartbeat = {"time": read_clock(), "stall_duration": 0.0}
+            _write_record(self.memory, _HEARTBEAT_INDEX, self._heartbeat)
             self._start_process()
             threading.Thread(target=self._supervise, name="wayline-backup", daemon=True).start()
             stack.pop_all()
@@ -204,29 +208,37 @@ class _BackupProcess:
         settings = {**self._settings, "descriptor": descriptor, "worker_id": os.getpid()}
         with _spawn_lock:
             # In its own session, it survives a signal to the group while the worker drains.
-            self.process = subprocess.Popen(
-                [sys.executable, "-I", "-S", "-c", _PROGRAM, Path(__file__).parents[1]],
+            self._spawn_process(
+                [sys.executable, "-I", "-S", "-c", _PROGRAM, str(Path(__file__).parents[1])],
                 env={**os.environ, BACKUP_VARIABLE: json.dumps(settings)},
                 stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
                 pass_fds=[descriptor],
                 start_new_session=True,
             )
 
+    def _spawn_process(self, command: list[str], **options: Any) -> None:
+        self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, **options)
+
+    def _has_process_ended(self) -> bool:
+        return self.process.poll() is not None
+
+    def _is_needed(self) -> bool:
+        return not self._is_closed
+
     def _supervise(self) -> None:
-        heartbeat = {"time": read_clock(), "stall_duration": 0.0}
-        while not self._is_closed:
+        heartbeat = self._heartbeat
+        while self._is_needed():
             now = read_clock()
             heartbeat = {"time": now, "stall_duration": _sum_stall_durations(heartbeat, now)}
             _write_record(self.memory, _HEARTBEAT_INDEX, heartbeat)
             with self._lock:
                 is_due = read_clock() >= self._started_at + _MIN_RESTART_INTERVAL
-                if is_due and not self._is_closed and (status := self.process.poll()) is not None:
+                if is_due and not self._is_closed and self._has_process_ended():
                     logger = logging.getLogger("wayline")
-                    logger.warning("restarting the backup process, which had status %d", status)
+                    logger.warning("restarting the backup process, which has ended")
                     try:
                         self._start_process()
-                    except OSError as error:
+                    except (OSError, ValueError, subprocess.SubprocessError) as error:
                         logger.warning("the backup process could not start: %s", error)
             self._notifier.wait_for(lambda: self._is_closed, _POLL_INTERVAL)
 
@@ -236,24 +248,25 @@ class Backup:
 
     def __init__(self, settings: Json | None) -> None:
         """`settings` is None if they cannot be passed to another process."""
-        # The executable of a frozen application is the application itself.
-        is_possible = sys.platform == "linux" and sys.executable and not hasattr(sys, "frozen")
-        self._settings = settings if is_possible else None
+        # The executable of a frozen application, or of a server that embeds Python, is no Python.
+        is_python = Path(sys.executable or "").name.startswith(("python", "pypy"))
+        is_possible = sys.platform == "linux" and is_python and not hasattr(sys, "frozen")
+        self.settings = settings if is_possible else None
         # By process ID, because a forked child must use neither of its parent's.
         self._locks: dict[int, threading.Lock] = {}
-        self._processes: dict[int, _BackupProcess] = {}
+        self._processes: dict[int, BackupProcess] = {}
 
     @contextlib.contextmanager
     def reserve_slot(self) -> Iterator[Slot | None]:
-        if self._settings is None:
+        if self.settings is None:
             yield None
             return
         process_id = os.getpid()
         with self._locks.setdefault(process_id, threading.Lock()):
-            backup = self._processes.get(process_id) or _BackupProcess(self._settings)
+            backup = self._processes.get(process_id) or BackupProcess(self.settings)
             self._processes[process_id] = backup
-            if not (free_indexes := set(range(_MAX_SLOT_COUNT)) - backup.used_indexes):
-                raise ValueError(f"a client runs at most {_MAX_SLOT_COUNT} workers at a time")
+            if not (free_indexes := set(range(MAX_SLOT_COUNT)) - backup.used_indexes):
+                raise ValueError(f"a client runs at most {MAX_SLOT_COUNT} workers at a time")
             slot = Slot(backup.memory, min(free_indexes))
             slot.clear_renewal()
             backup.used_indexes.add(slot.index)
@@ -281,23 +294,67 @@ def run_backup() -> None:
     tls, bearer_token = resolve_tls(settings["tls"]), resolve_bearer_token(settings["bearer_token"])
     endpoints = [Endpoint(name, tls, bearer_token) for name in settings["addresses"]]
     caller = Caller(endpoints, timeout=math.inf, resume_timeout=0)
-    threads: dict[str, threading.Thread] = {}
+    renewer = _SlotRenewer(caller, memory, settings["worker_id"])
+    if settings.get("is_detached"):
+        _renew_during_stalls(renewer, memory, settings)
+        return
     refunder = _CallRefunder(caller, memory)
     while _is_locked(settings["descriptor"]):
         refunder.refund_stalled_calls()
-        threads = {receipt: thread for receipt, thread in threads.items() if thread.is_alive()}
-        for slot, request in _find_overdue_renewals(memory):
-            (receipt,) = request.fields["receipts"]
-            if receipt not in threads and _is_running(settings["worker_id"]):
-                arguments = (caller, slot, request)
-                threads[receipt] = threading.Thread(target=_renew_task, args=arguments, daemon=True)
-                threads[receipt].start()
+        renewer.start_overdue_renewals()
         if _is_stalled(memory) and any(map(_is_kill_due, _list_slots(memory))):
             _kill_worker(settings["worker_id"])
         time.sleep(_POLL_INTERVAL)
     if any(map(_is_kill_due, _list_slots(memory))):
         with ThreadPoolExecutor() as executor:
             executor.map(functools.partial(_return_task, caller), _list_slots(memory))
+
+
+class _SlotRenewer:
+    def __init__(self, caller: Caller, memory: mmap.mmap, worker_id: int) -> None:
+        self._caller = caller
+        self._memory = memory
+        self._worker_id = worker_id
+        self._threads: dict[str, threading.Thread] = {}
+
+    def start_overdue_renewals(self) -> None:
+        self._threads = {key: thread for key, thread in self._threads.items() if thread.is_alive()}
+        for slot, request in _find_overdue_renewals(self._memory):
+            key = json.dumps(request.fields)
+            if key not in self._threads and _is_running(self._worker_id):
+                arguments = (self._caller, slot, request)
+                thread = threading.Thread(target=_renew_task, args=arguments, daemon=True)
+                self._threads[key] = thread
+                thread.start()
+
+
+def _renew_during_stalls(renewer: _SlotRenewer, memory: mmap.mmap, settings: Json) -> None:
+    """A holder that can run Python code retries by itself, so an outage gets no extra load."""
+    previous_duration = 0.0
+    while _is_locked(settings["descriptor"]) and not _is_blocking_wait(settings["worker_id"]):
+        if heartbeat := _read_record(memory, _HEARTBEAT_INDEX):
+            duration = _sum_stall_durations(heartbeat, read_clock())
+            if duration > previous_duration + _MIN_STALL_PER_POLL:
+                renewer.start_overdue_renewals()
+            previous_duration = duration
+        time.sleep(_POLL_INTERVAL)
+
+
+def _is_blocking_wait(holder_id: int) -> bool:
+    """Returns whether the holder has inherited this orphan, and waits for it as its last child."""
+    if os.getppid() != holder_id:
+        return False
+    threads = [f"task/{path.name}" for path in Path(f"/proc/{holder_id}/task").glob("*")]
+
+    def is_only_child() -> bool:
+        lists = [read_process_file(holder_id, f"{thread}/children") for thread in threads]
+        return len(b" ".join(lists).split()) == 1
+
+    return (
+        is_only_child()
+        and any(read_process_file(holder_id, f"{thread}/wchan") == b"do_wait" for thread in threads)
+        and is_only_child()  # The wait can be for a child that has just started.
+    )
 
 
 def _is_stalled(memory: mmap.mmap) -> bool:
@@ -399,7 +456,7 @@ def _is_locked(descriptor: int) -> bool:
 
 def _list_slots(memory: mmap.mmap) -> Iterator[Slot]:
     """Yields the slots that a worker has ever reserved."""
-    slots = (Slot(memory, index) for index in range(_MAX_SLOT_COUNT))
+    slots = (Slot(memory, index) for index in range(MAX_SLOT_COUNT))
     return itertools.takewhile(lambda slot: slot.read_renewal() is not None, slots)
 
 

@@ -13,6 +13,7 @@ from ._caller import Caller, Request
 from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError, WaylineError
 from ._group import Group
 from ._lease import Lease, create_release
+from ._lease_backup import LeaseBackup
 from ._long_wait import LongWait
 from ._models import (
     KeyInfo,
@@ -94,6 +95,7 @@ class Client:
             "bearer_token": None if is_file else token.get_value(),
         }
         self._backup = Backup(None if isinstance(tls, ssl.SSLContext) else settings)
+        self._lease_backup = LeaseBackup(self._backup.settings)
         self._owner = owner
 
     def lease(self, key: str, *, ttl: float = DEFAULT_TTL, wait: float | None = None) -> Lease:
@@ -197,7 +199,7 @@ class Client:
 
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""
-        return Queue(self._caller, name, self._get_owner, self._backup)
+        return Queue(self._caller, name, self._get_owner, self._backup, self._lease_backup)
 
     def get_group(self, name: str) -> Group:
         """Returns a handle for the group `name`, without a request."""
@@ -237,7 +239,7 @@ class Client:
             renewal = Request("POST", "/v1/leases/renew", {"key": key, "token": grant["token"]})
             expires_at = compute_expiry(sent_at, grant)
             renewer = Renewer(self._caller, f"key {key!r}", renewal, ttl, expires_at)
-            return Lease(self._caller, key, grant, renewer)
+            return Lease(self._caller, key, grant, renewer, self._lease_backup)
         except BaseException:
             self._caller.send_in_background(create_release(key, int(grant["token"])))
             raise

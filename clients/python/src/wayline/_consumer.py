@@ -8,6 +8,7 @@ from ._backup import Slot
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._clock import read_clock
 from ._errors import LeaseLostError, WaylineError
+from ._lease_backup import LeaseBackup
 from ._long_wait import LongWait
 from ._models import Completion
 from ._protocol import Json, compute_wait_ms, encode_ttl
@@ -31,7 +32,9 @@ class Consumer:
         get_owner: Callable[[], str],
         is_active: Callable[[], bool] = lambda: True,
         backup_slot: Slot | None = None,
+        lease_backup: LeaseBackup | None = None,
     ) -> None:
+        self._lease_backup = lease_backup
         self._backup_slot = backup_slot
         self._is_active = is_active
         self._caller = caller
@@ -133,7 +136,14 @@ class Consumer:
     ) -> Task | None:
         for delivery in deliveries:
             try:
-                return Task(self._caller, self._queue_path, delivery, sent_at, visibility)
+                return Task(
+                    self._caller,
+                    self._queue_path,
+                    delivery,
+                    sent_at,
+                    visibility,
+                    self._lease_backup,
+                )
             except BaseException as error:
                 refund = create_refund(self._queue_path, {"messages": [delivery]})
                 self._caller.send_in_background(refund)

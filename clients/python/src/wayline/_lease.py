@@ -20,6 +20,7 @@ from ._errors import (
     VersionMismatchError,
     WaylineError,
 )
+from ._lease_backup import LeaseBackup
 from ._locks import create_reentrant_lock
 from ._models import State, StateInfo
 from ._protocol import Json, compute_wait_deadline
@@ -38,7 +39,9 @@ class _LastWrite(threading.local):
 class LeaseHandle:
     """What a `Lease` and a `Task` share: a lease that renews itself, and the state of its key."""
 
-    def __init__(self, caller: Caller, key: str, grant: Json, renewer: Renewer) -> None:
+    def __init__(
+        self, caller: Caller, key: str, grant: Json, renewer: Renewer, backup: LeaseBackup | None
+    ) -> None:
         self.key = key
         self.token = int(grant.get("token", 0))
         """The fencing token. It rises with each acquisition of the key."""
@@ -55,6 +58,8 @@ class LeaseHandle:
         renewer.finalizer = finalizer
         try:
             renewer.start()
+            if backup:
+                renewer.reserve_backup(backup)
         except BaseException:
             renewer.stop()  # A stored traceback would keep this handle from being collected.
             raise

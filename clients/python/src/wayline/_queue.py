@@ -11,6 +11,7 @@ from ._backup import Backup
 from ._caller import Caller, Request
 from ._consumer import Consumer
 from ._errors import create_error
+from ._lease_backup import LeaseBackup
 from ._models import (
     ListedMessage,
     Message,
@@ -55,6 +56,7 @@ class Queue:
         name: str,
         get_owner: Callable[[], str],
         backup: Backup,
+        lease_backup: LeaseBackup,
     ) -> None:
         if not name:
             raise ValueError("the queue name must not be empty")
@@ -63,7 +65,7 @@ class Queue:
         self._get_owner = get_owner
         self._path = f"/v1/queues/{urllib.parse.quote(name, safe='')}"
         self._backup = backup
-        self._consumer = Consumer(caller, self._path, get_owner)
+        self._consumer = Consumer(caller, self._path, get_owner, lease_backup=lease_backup)
 
     def enqueue(
         self,

@@ -22,6 +22,7 @@ from ._errors import (
     UnavailableError,
     WaylineError,
 )
+from ._lease_backup import LeaseBackup
 from ._locks import create_reentrant_lock
 from ._notifier import Notifier
 from ._protocol import compute_expiry, get_single_result
@@ -98,6 +99,14 @@ class Renewer:
             self._kill_at = self.read_running_clock() + kill_order.delay
             self._update_backup()
 
+    def reserve_backup(self, backup: LeaseBackup) -> None:
+        """Like `set_backup`, with a slot of its own."""
+        slot = backup.reserve_slot()
+        with self._lock:
+            self.set_backup(slot)
+            if slot and self._is_stopped:
+                slot.clear_renewal()
+
     @contextlib.contextmanager
     def take_over(self, loss_reason: str, kill_order: KillOrder) -> Iterator[None]:
         """Ends the lease for the application, but keeps it, unreleased, until the block ends."""
@@ -129,8 +138,7 @@ class Renewer:
             if not self._is_stopped:
                 self._is_stopped, self._loss_reason = True, loss_reason
                 self._notifier.notify_all()
-                if self._backup:
-                    self._backup.clear_renewal()
+                self._clear_backup()
                 if self.finalizer:
                     self.finalizer.detach()  # A KeyboardInterrupt inside it would be ignored.
 
@@ -301,6 +309,11 @@ class Renewer:
             self._update_backup()
             self._notifier.notify_all()
 
+    def _clear_backup(self) -> None:
+        slot, self._backup = self._backup, None
+        if slot:
+            slot.clear_renewal()
+
     def _update_backup(self) -> None:
         if self._backup and not self._is_stopped:
             self._backup.publish_renewal(
@@ -348,6 +361,9 @@ class Renewer:
                     self._record_fencing(error)
             except Exception as error:
                 logger.warning("renewal of the lease on %s failed: %s", self._name, error)
+                if self._caller.is_closed and self._kill_order is NO_KILL:
+                    with self._lock:
+                        self._clear_backup()  # A closed client's leases expire.
             delay = min(self._ttl / 10, _MAX_RENEWAL_DELAY) * jitter.uniform(0.5, 1)
             renew_at = max(self.expires_at - self._ttl * 2 / 3, read_clock() + delay)
 

@@ -13,6 +13,7 @@ from ._clock import jitter
 from ._error_text import format_error
 from ._errors import OutcomeUnknownError, WaylineError
 from ._lease import LeaseHandle
+from ._lease_backup import LeaseBackup
 from ._models import Completion, FollowUp, State, StateInfo, encode_message, parse_message
 from ._protocol import (
     MAX_INLINE_STATE_BYTES,
@@ -38,7 +39,13 @@ class Task(LeaseHandle):
     """
 
     def __init__(
-        self, caller: Caller, queue_path: str, delivery: Json, sent_at: float, visibility: float
+        self,
+        caller: Caller,
+        queue_path: str,
+        delivery: Json,
+        sent_at: float,
+        visibility: float,
+        backup: LeaseBackup | None = None,
     ) -> None:
         message = parse_message(delivery, sent_at)
         self.message_id = message.message_id
@@ -63,7 +70,7 @@ class Task(LeaseHandle):
             "extend", visibility_ms=encode_duration("visibility", visibility)
         )
         renewer = Renewer(caller, name, extension, visibility, message._deadline)
-        super().__init__(caller, message.key or "", delivery, renewer)
+        super().__init__(caller, message.key or "", delivery, renewer, backup)
 
     def read_progress(self) -> State | None:
         """Returns the key's state if an attempt of this message wrote it, else None.
