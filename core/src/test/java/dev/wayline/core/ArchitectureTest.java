@@ -12,6 +12,12 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +91,23 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .haveNameMatching(
             Pattern.quote(prefix) + "(?!(" + subpackage + "|" + allowedNames + ")\\.).*")
+        .check(CLASSES);
+  }
+
+  /** The exceptions are the runtime's side of these packages: they load, assemble and send. */
+  @Test
+  void rulesCauseEffectsOnlyThroughTheBuffer() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..core.queue..", "..core.task..", "..core.key..")
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Partitions|PartitionMachine|PartitionImporter|ItemStager|KeyClient|KeyWriter|KeyAcquirer)(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Root.class, Call.class, CommandSender.class, TaskScope.class, Loop.class)
+        .orShould()
+        .callMethod(RootView.class, "getStorage")
         .check(CLASSES);
   }
 

@@ -2,8 +2,10 @@ package dev.wayline.core.async;
 
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,6 +19,8 @@ public final class TaskScope {
   private final Loop loop;
   private final Consumer<RuntimeException> onException;
   private final Set<Runnable> closeListeners = new LinkedHashSet<>(0);
+  private final Queue<Runnable> deferredActions = new ArrayDeque<>(2);
+  private int taskDepth;
   private boolean isClosed;
 
   public TaskScope(Loop loop, Consumer<RuntimeException> onException) {
@@ -53,10 +57,39 @@ public final class TaskScope {
     return poll;
   }
 
+  /** Runs {@code task}, and then the deferred actions, unless it is nested in another task. */
   public void runTask(Runnable task) {
     if (isClosed) {
       return;
     }
+    taskDepth++;
+    try {
+      runGuarded(task);
+      if (taskDepth == 1) {
+        runDeferredActions();
+      }
+    } finally {
+      taskDepth--;
+    }
+  }
+
+  /** Runs {@code action} when the present task has ended, even if that closes the scope. */
+  public void deferAction(Runnable action) {
+    if (taskDepth == 0) {
+      action.run();
+    } else {
+      deferredActions.add(action);
+    }
+  }
+
+  /** Runs the deferred actions in order, including those that they add. */
+  public void runDeferredActions() {
+    for (Runnable action; (action = deferredActions.poll()) != null; ) {
+      runGuarded(action);
+    }
+  }
+
+  private void runGuarded(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException e) {

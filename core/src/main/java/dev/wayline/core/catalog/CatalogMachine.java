@@ -95,11 +95,6 @@ public final class CatalogMachine implements StateMachine {
     }
   }
 
-  @Override
-  public boolean hasBackgroundWork() {
-    return announcer.isRunning();
-  }
-
   private void readQueue(Call call, Consumer<QueueEntry> onQueue) {
     String name = call.getCommand().getQueue().getName();
     root.getTable()

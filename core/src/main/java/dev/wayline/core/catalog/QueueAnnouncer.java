@@ -8,6 +8,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PendingIndexLimit;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.runtime.BackgroundJob;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
@@ -27,7 +28,7 @@ import java.util.stream.IntStream;
  * committed it. Otherwise a message could be stored outside the index limit that partition 0
  * searches.
  */
-final class QueueAnnouncer {
+final class QueueAnnouncer extends BackgroundJob {
   /** Lets the client's call go first, so that a deletion and its purge usually share a commit. */
   private static final long DELAY_MILLIS = 1000;
 
@@ -42,9 +43,8 @@ final class QueueAnnouncer {
   /** The versions whose spans partition 0 may lack. Each of these queues has a resident row. */
   private final Map<String, Long> unconfirmedVersionsByName = new HashMap<>();
 
-  private boolean isRunning;
-
   QueueAnnouncer(Root root, CommandSender sender, Set<QueueEntry> announcedQueues) {
+    super(root.getJobs());
     this.root = root;
     this.sender = sender;
     this.announcedQueues = announcedQueues;
@@ -52,11 +52,7 @@ final class QueueAnnouncer {
     for (Row row : root.getTable().listResident(RowKind.QUEUE.toKey())) {
       markIndexLimitUnconfirmed(row.getEntry().getQueue());
     }
-    scheduleRoundIfNeeded();
-  }
-
-  boolean isRunning() {
-    return isRunning;
+    startIfNeeded();
   }
 
   /** Any change replaces a pending entry. Only growth or {@code needsAnnouncement} adds one. */
@@ -68,7 +64,7 @@ final class QueueAnnouncer {
         || unconfirmedVersionsByName.containsKey(queue.getName())
         || root.getTable().getResident(key) != null) {
       root.getTable().putResident(key, Entry.newBuilder().setQueue(queue).build());
-      scheduleRoundIfNeeded();
+      startIfNeeded();
     }
   }
 
@@ -129,13 +125,16 @@ final class QueueAnnouncer {
     root.afterCommit(() -> announcedQueues.remove(queue));
   }
 
-  private void scheduleRoundIfNeeded() {
-    List<Row> rows = isRunning ? List.of() : root.getTable().listResident(RowKind.QUEUE.toKey());
-    if (!rows.isEmpty()) {
-      isRunning = true;
-      // Partitions may learn only a committed entry.
-      root.afterCommit(() -> root.getScope().scheduleTask(DELAY_MILLIS, () -> runRound(rows)));
-    }
+  @Override
+  protected boolean hasWork() {
+    return !root.getTable().listResident(RowKind.QUEUE.toKey()).isEmpty();
+  }
+
+  @Override
+  protected void startRun() {
+    List<Row> rows = root.getTable().listResident(RowKind.QUEUE.toKey());
+    // Partitions may learn only a committed entry.
+    root.afterCommit(() -> root.getScope().scheduleTask(DELAY_MILLIS, () -> runRound(rows)));
   }
 
   private void runRound(List<Row> rows) {
@@ -144,8 +143,8 @@ final class QueueAnnouncer {
         CONCURRENCY,
         this::announceEntry,
         () -> {
-          isRunning = false;
-          scheduleRoundIfNeeded();
+          finishRun();
+          startIfNeeded();
         });
   }
 

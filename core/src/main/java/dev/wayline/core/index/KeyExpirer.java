@@ -17,6 +17,7 @@ import dev.wayline.core.proto.ExpiryHint;
 import dev.wayline.core.proto.KeyPolicies;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.runtime.BackgroundJob;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * <p>The keys that are due are marked, then searched for tasks, and removed if they have none and
  * still have their marks.
  */
-final class KeyExpirer {
+final class KeyExpirer extends BackgroundJob {
   private static final Logger logger = LoggerFactory.getLogger(KeyExpirer.class);
   private static final int SCAN_BYTES = 16 << 10;
   private static final int MAX_BATCH_COUNT = 128;
@@ -65,20 +66,26 @@ final class KeyExpirer {
   private final Map<RowKey, Command.ExpireKey> dueKeys = new LinkedHashMap<>();
 
   KeyExpirer(Root root, CommandSender sender, PolicyCache policies) {
+    super(root.getJobs());
     this.root = root;
     this.sender = sender;
     this.policies = policies;
   }
 
-  boolean isRunning() {
+  @Override
+  protected boolean hasWork() {
     return !positions.isEmpty();
   }
 
+  @Override
+  protected void startRun() {
+    root.getScope().executeTask(this::scanNames);
+  }
+
   void startPass(ByteString prefix) {
-    if (!isRunning()) {
-      root.getScope().executeTask(this::scanNames);
-    }
+
     positions.putIfAbsent(NameRows.toRowKey(prefix), NameRows.toRowKey(prefix));
+    startIfNeeded();
   }
 
   void onNameAdded(RowKey name) {
@@ -203,7 +210,9 @@ final class KeyExpirer {
     if (next != null) {
       positions.put(prefix, next);
     }
-    if (isRunning()) {
+    if (!hasWork()) {
+      finishRun();
+    } else {
       long delayMillis = root.getCleanupLimiter().allocateDelayMillis(rowCount);
       root.getScope().scheduleTask(Math.max(1, delayMillis), this::scanNames);
     }

@@ -59,11 +59,6 @@ public final class KeyIndex implements StateMachine {
     }
   }
 
-  @Override
-  public boolean hasBackgroundWork() {
-    return expirer.isRunning() || scanner.isRunning();
-  }
-
   private void addNames(Call call, Command.IndexKeys command) {
     command.getNames().getNamesList().forEach(this::addName);
     if (command.hasClosedSource()) {

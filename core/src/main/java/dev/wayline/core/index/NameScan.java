@@ -12,6 +12,4 @@ public interface NameScan {
 
   /** Starts or resumes the scan, and returns false if it is complete. */
   boolean startIfIncomplete();
-
-  boolean isRunning();
 }

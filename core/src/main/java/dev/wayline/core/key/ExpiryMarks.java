@@ -1,8 +1,9 @@
 package dev.wayline.core.key;
 
 import dev.wayline.core.port.Cancellable;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,13 +23,15 @@ final class ExpiryMarks {
   private static final long TIMEOUT_MILLIS = 120_000;
   private static final long MAX_READ_DELAY_MILLIS = 2000;
 
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Map<RowKey, Mark> marks = new HashMap<>(0);
 
   private record Mark(long id, long token, List<Runnable> reads, List<Cancellable> timers) {}
 
-  ExpiryMarks(Root root) {
+  ExpiryMarks(RootView root) {
     this.root = root;
+    this.effects = root.getEffects();
   }
 
   boolean isEmpty() {
@@ -39,7 +42,7 @@ final class ExpiryMarks {
   long markKey(KeyRow key) {
     Mark mark = findMark(key);
     if (mark == null) {
-      long id = root.getLoop().getRandom().nextLong() | 1;
+      long id = root.getRandom().nextLong() | 1;
       mark = new Mark(id, key.getState().getToken(), new ArrayList<>(0), new ArrayList<>(1));
       marks.put(key.getRowKey(), mark);
       scheduleEnd(key.getRowKey(), mark, TIMEOUT_MILLIS);
@@ -58,13 +61,13 @@ final class ExpiryMarks {
   }
 
   /** Returns false if the key has no mark. Otherwise {@code read} runs after the mark's end. */
-  boolean tryDeferRead(KeyRow key, Call call, Runnable read) {
+  boolean tryDeferRead(KeyRow key, CallView call, Runnable read) {
     Mark mark = findMark(key);
     if (mark == null) {
       return false;
     }
     int remainingMillis =
-        call.getCommand().getTimeoutMs() - call.getMillisUntil(root.getLoop().getMonotonicMillis());
+        call.getCommand().getTimeoutMs() - call.getMillisUntil(root.getMonotonicMillis());
     mark.reads.add(read);
     scheduleEnd(key.getRowKey(), mark, Math.clamp(remainingMillis / 2, 0, MAX_READ_DELAY_MILLIS));
     return true;
@@ -80,12 +83,12 @@ final class ExpiryMarks {
   }
 
   private void scheduleEnd(RowKey rowKey, Mark mark, long delayMillis) {
-    mark.timers.add(root.getScope().scheduleTask(delayMillis, () -> endMark(rowKey, mark)));
+    mark.timers.add(effects.scheduleTask(delayMillis, () -> endMark(rowKey, mark)));
   }
 
   private void endMark(RowKey rowKey, Mark mark) {
     marks.remove(rowKey);
     mark.timers.forEach(Cancellable::cancel);
-    mark.reads.forEach(root.getScope()::executeTask);
+    mark.reads.forEach(effects::executeTask);
   }
 }

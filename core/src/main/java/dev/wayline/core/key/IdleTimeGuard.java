@@ -3,8 +3,7 @@ package dev.wayline.core.key;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.table.RowKey;
 
 /**
@@ -29,12 +28,12 @@ final class IdleTimeGuard {
     return unconfirmedKeys.contains(rowKey);
   }
 
-  /** As {@link Root#confirmReply}. A replay needs it too: the first owner may have stopped. */
-  void confirmReply(KeyRow key, Call call, Reply reply) {
+  /** As {@link Effects#confirmReply}. A replay needs it too: the first owner may have stopped. */
+  void confirmReply(KeyRow key, CallView call, Reply reply) {
     confirmReply(key, call, reply, INITIAL_MARGIN_MILLIS);
   }
 
-  private void confirmReply(KeyRow key, Call call, Reply reply, long marginMillis) {
+  private void confirmReply(KeyRow key, CallView call, Reply reply, long marginMillis) {
     RowKey rowKey = key.getRowKey();
     unconfirmedKeys.add(rowKey);
     Runnable onCommitted =
@@ -43,15 +42,15 @@ final class IdleTimeGuard {
             restartIdleTime(key, call, reply, marginMillis);
           } else {
             unconfirmedKeys.remove(rowKey);
-            call.sendReply(reply);
+            key.getRoot().getEffects().sendReply(call, reply);
           }
         };
-    key.getRoot().confirmReply(call, onCommitted);
+    key.getRoot().getEffects().confirmReply(call, onCommitted);
   }
 
-  private void restartIdleTime(KeyRow committed, Call call, Reply reply, long marginMillis) {
+  private void restartIdleTime(KeyRow committed, CallView call, Reply reply, long marginMillis) {
     RowKey rowKey = committed.getRowKey();
-    committed.getRoot().reopenCall(call);
+    committed.getRoot().getEffects().reopenCall(call);
     KeyRow.loadRow(
         committed.getRoot(),
         rowKey,
@@ -65,7 +64,7 @@ final class IdleTimeGuard {
         },
         failure -> {
           unconfirmedKeys.remove(rowKey);
-          call.sendFailure(failure);
+          committed.getRoot().getEffects().sendFailure(call, failure);
         });
   }
 }

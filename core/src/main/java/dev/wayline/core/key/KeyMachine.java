@@ -15,9 +15,10 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskResult;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@link KeyRules} for the keys of one root, and gives each free key to its next waiter. */
 public final class KeyMachine {
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyWriter writer;
   private final TaskLeaseListener taskLeases;
   private final Map<RowKey, WaiterQueue> waiterQueues = new HashMap<>(0);
@@ -60,15 +62,16 @@ public final class KeyMachine {
     @Nullable TaskResult findUnfinishedResult(RowKey rowKey, long token);
   }
 
-  private record EndedWait(RowKey rowKey, Call call) {}
+  private record EndedWait(RowKey rowKey, CallView call) {}
 
-  public KeyMachine(Root root, KeyWriter writer, TaskLeaseListener taskLeases) {
+  public KeyMachine(RootView root, KeyWriter writer, TaskLeaseListener taskLeases) {
     this.root = root;
+    this.effects = root.getEffects();
     this.writer = writer;
     this.taskLeases = taskLeases;
   }
 
-  public void applyCall(KeyRow key, Call call) {
+  public void applyCall(KeyRow key, CallView call) {
     if (tryDeferRead(key, call)) {
       return;
     }
@@ -76,7 +79,7 @@ public final class KeyMachine {
       case ACQUIRE -> acquireLease(key, call);
       case GET_LEASE -> {
         taskLeases.onKeyRequested(key);
-        root.confirmReply(call, Reply.newBuilder().setLease(describeLease(key)).build());
+        effects.confirmReply(call, Reply.newBuilder().setLease(describeLease(key)).build());
       }
       case GET_STATE -> {
         if (call.getCommand().getGetState().hasVersion()) {
@@ -86,7 +89,7 @@ public final class KeyMachine {
         }
       }
       case LIST_STATE_VERSIONS -> loadHistory(key, call, getReader()::listVersions);
-      case DESCRIBE_KEY -> root.sendStaleReply(call, KeyReplies.describeKey(key.getState()));
+      case DESCRIBE_KEY -> effects.sendStaleReply(call, KeyReplies.describeKey(key.getState()));
       case GET_KEY_NAME -> KeyReplies.sendName(root, key, call);
       case EXPIRE_KEY ->
           new KeyRemover(
@@ -105,14 +108,14 @@ public final class KeyMachine {
   public void expireLease(KeyRow key) {
     replaceEntry(key, KeyRules.endLease(key.getEntry()), null);
     serveWaiters(key);
-    root.requestCommit();
+    effects.requestCommit();
   }
 
   /** Ends a task's lease that no consumer was given, and so leaves no result. */
   public void cancelLease(KeyRow key) {
     writer.putEntry(key, KeyRules.endLease(key.getEntry()), null);
     serveWaiters(key);
-    root.requestCommit();
+    effects.requestCommit();
   }
 
   /** Returns whether a task of {@code partition} may take the free key, and if so uses its turn. */
@@ -122,12 +125,12 @@ public final class KeyMachine {
   }
 
   /** Answers {@code call} when it is its partition's turn on the key. That is only a hint. */
-  public void awaitTurn(KeyRow key, Call call) {
+  public void awaitTurn(KeyRow key, CallView call) {
     if (key.getState().hasLease() || isReserved(key.getRowKey())) {
-      root.checkFreshness(call);
+      effects.checkFreshness(call);
       getOrCreateWaiters(key).addWatcher(call);
     } else {
-      call.sendReply(Reply.getDefaultInstance());
+      effects.sendReply(call, Reply.getDefaultInstance());
     }
   }
 
@@ -164,38 +167,39 @@ public final class KeyMachine {
     return true;
   }
 
-  private void loadHistory(KeyRow key, Call call, BiConsumer<KeyRow, Call> next) {
+  private void loadHistory(KeyRow key, CallView call, BiConsumer<KeyRow, CallView> next) {
     if (key.getState().hasHistoryLimit()) {
       KeyRow.loadWithHistory(
           root,
           key.getRowKey(),
           key.getState().getName(),
           row -> next.accept(row, call),
-          call::sendFailure);
+          effects.createFailureHandler(call));
     } else {
       next.accept(key, call);
     }
   }
 
-  private void stageValue(KeyRow key, Call call) {
+  private void stageValue(KeyRow key, CallView call) {
     Command command = call.getCommand();
     if (!command.getNewState().getData().isEmpty()
         && KeyRules.isHolder(key.getState(), command.getStageState(), false)
-        && !root.getStorage().stateMemory().hasStagingSpace(key.getState().getLease())
+        && !root.getStateMemory().hasStagingSpace(key.getState().getLease())
         && root.getDeduplicator().isNew(call)) {
-      root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for staged values");
+      root.getCounters().incrementCounter(Counter.MEMORY_REFUSALS);
+      effects.sendFailure(
+          call, FailureCode.OVERLOADED, "exceeds the server's memory for staged values");
     } else {
       applyAsHolder(key, call);
     }
   }
 
-  private void applyAsHolder(KeyRow key, Call call) {
+  private void applyAsHolder(KeyRow key, CallView call) {
     runRules(key, call);
     serveWaiters(key);
   }
 
-  private boolean tryDeferRead(KeyRow key, Call call) {
+  private boolean tryDeferRead(KeyRow key, CallView call) {
     Command command = call.getCommand();
     if (marks == null
         || !(command.hasGetState() || command.hasListStateVersions() || command.hasGetLease())) {
@@ -209,7 +213,11 @@ public final class KeyMachine {
           }
         };
     return marks.tryDeferRead(
-        key, call, () -> KeyRow.loadRow(root, rowKey, command.getKey(), read, call::sendFailure));
+        key,
+        call,
+        () ->
+            KeyRow.loadRow(
+                root, rowKey, command.getKey(), read, effects.createFailureHandler(call)));
   }
 
   private ExpiryMarks getMarks() {
@@ -244,7 +252,7 @@ public final class KeyMachine {
     }
   }
 
-  private void acquireLease(KeyRow key, Call call) {
+  private void acquireLease(KeyRow key, CallView call) {
     taskLeases.onKeyRequested(key);
     RowKey rowKey = key.getRowKey();
     boolean canWait = call.getRemainingWaitMillis() > 0;
@@ -254,26 +262,30 @@ public final class KeyMachine {
     } else if (!canWait && !getOrCreateWaiters(key).isReservedFor(call)) {
       getOrCreateWaiters(key).deferCall(call);
     } else if (getOrCreateWaiters(key).tryAdd(call)) {
-      root.checkFreshness(call);
-      call.awaitWaitEnd(
+      effects.checkFreshness(call);
+      effects.awaitWaitEnd(
+          call,
           () -> {
             endedWaits.add(new EndedWait(rowKey, call));
-            root.requestCommit();
+            effects.requestCommit();
           });
       serveWaiters(key);
     } else {
-      call.sendFailure(
-          FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+      effects.sendFailure(
+          call,
+          FailureCode.OVERLOADED,
+          "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     }
   }
 
-  private void runRules(KeyRow key, Call call) {
+  private void runRules(KeyRow key, CallView call) {
     Command command = call.getCommand();
-    call.setNewerThanWrites(KeyRules.isNewerThanWrites(key.getState(), command.getRequest()));
+
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(
                 call,
+                KeyRules.isNewerThanWrites(key.getState(), command.getRequest()),
                 () -> {
                   KeyRules.Change change =
                       KeyRules.applyCommand(
@@ -301,7 +313,7 @@ public final class KeyMachine {
       KeyReplies.confirmWithState(
           root, key, call, KeyReplies.reportValidity(key, call, outcome.getToken()));
     } else if (command.hasRenew()) {
-      root.confirmReply(
+      effects.confirmReply(
           call,
           KeyReplies.reportValidity(key, call, KeyRules.getHolder(command).getToken()).build());
     } else {
@@ -310,8 +322,7 @@ public final class KeyMachine {
   }
 
   private Entry recordIfProgress(Entry next, KeyRow key, Command command) {
-    return command.hasWriteState()
-            && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)
+    return command.hasWriteState() && root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_5)
         ? KeyRules.recordProgress(next, key.getState().getLease())
         : next;
   }
@@ -366,17 +377,16 @@ public final class KeyMachine {
    * journal/measurements/hot-lease.md. Without waiters, the limit only bounds the growth of the
    * request records.
    */
-  private void confirmRefusal(KeyRow key, Call call, Reply refusal) {
+  private void confirmRefusal(KeyRow key, CallView call, Reply refusal) {
     WaiterQueue waiters = findWaiters(key.getRowKey());
     boolean isPoll = call.getCommand().hasAcquire() && call.getCommand().getWaitMs() == 0;
     boolean hasWaiters = waiters != null && waiters.getWaiterCount() > 0;
     if (isPoll) {
-      root.confirmReply(
+      effects.confirmReply(
           call,
           () -> {
             int remainingMillis =
-                call.getCommand().getTimeoutMs()
-                    - call.getMillisUntil(root.getLoop().getMonotonicMillis());
+                call.getCommand().getTimeoutMs() - call.getMillisUntil(root.getMonotonicMillis());
             long delayMillis =
                 Math.clamp(
                     remainingMillis / 2,
@@ -386,10 +396,10 @@ public final class KeyMachine {
                             .refusals
                             .allocateDelayMillis(root.getClockMillis())
                         : refusals.allocateDelayAfterBurst(root.getClockMillis()));
-            root.getLoop().schedule(delayMillis, () -> call.sendReply(refusal));
+            effects.sendReplyLater(call, refusal, delayMillis);
           });
     } else {
-      root.confirmReply(call, refusal);
+      effects.confirmReply(call, refusal);
     }
   }
 
@@ -400,7 +410,7 @@ public final class KeyMachine {
       return;
     }
     while (!key.getState().hasLease()) {
-      Call call = waiters.pollCall();
+      CallView call = waiters.pollCall();
       if (waiters.isReserved()) {
         waiters.announceReservation();
         return;
@@ -409,7 +419,7 @@ public final class KeyMachine {
         break;
       }
       runRules(key, call);
-      root.expectRelease(call.getCommand().getKey());
+      effects.expectRelease(call.getCommand().getKey());
       waiters.onGranted(key.getState().getLease());
     }
     waiters.takeDeferredCalls().forEach(call -> runRules(key, call));
@@ -449,6 +459,6 @@ public final class KeyMachine {
         rowKey,
         name,
         this::serveWaiters,
-        _ -> root.getScope().scheduleTask(1000, () -> loadAndServe(rowKey, name)));
+        _ -> effects.scheduleTask(1000, () -> loadAndServe(rowKey, name)));
   }
 }

@@ -3,8 +3,8 @@ package dev.wayline.core.key;
 import dev.wayline.core.policy.RetentionRules;
 import dev.wayline.core.proto.ExpiryHint;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RequestRecords;
 import dev.wayline.core.table.RowKey;
 import java.util.function.Consumer;
@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 
 /** Performs what {@link RetentionRules} decides on an {@code expire_key}. */
 record KeyRemover(
-    Root root,
+    RootView root,
     KeyWriter writer,
     ExpiryMarks marks,
     Predicate<RowKey> hasUnconfirmedResult,
@@ -20,12 +20,17 @@ record KeyRemover(
   /** A root sends its stored results again when it is loaded, so they are settled soon. */
   private static final long SETTLEMENT_CHECK_MILLIS = 100;
 
-  void expireKey(RowKey rowKey, Call call) {
+  void expireKey(RowKey rowKey, CallView call) {
     String name = call.getCommand().getKey();
-    KeyRow.loadWithHistory(root, rowKey, name, key -> runRules(key, call), call::sendFailure);
+    KeyRow.loadWithHistory(
+        root,
+        rowKey,
+        name,
+        key -> runRules(key, call),
+        root.getEffects().createFailureHandler(call));
   }
 
-  private void runRules(KeyRow key, Call call) {
+  private void runRules(KeyRow key, CallView call) {
     if (!call.isLive()) {
       return;
     }
@@ -40,10 +45,10 @@ record KeyRemover(
       case KEEP -> keepKey(key, call);
       case START_IDLE_TIME -> {
         writer.putEntry(key, key.getEntry(), null);
-        root.confirmReply(call, createHint(key));
+        root.getEffects().confirmReply(call, createHint(key));
       }
       case AWAIT_SETTLEMENT ->
-          root.getScope().scheduleTask(SETTLEMENT_CHECK_MILLIS, () -> expireKey(rowKey, call));
+          root.getEffects().scheduleTask(SETTLEMENT_CHECK_MILLIS, () -> expireKey(rowKey, call));
       case REMOVE -> {
         if (wasMarked || !key.exists()) {
           removeKey(key, call);
@@ -54,25 +59,25 @@ record KeyRemover(
     }
   }
 
-  private void reportDueKey(KeyRow key, Call call) {
+  private void reportDueKey(KeyRow key, CallView call) {
     Reply.Builder reply = createHint(key).toBuilder();
     if (call.getCommand().getExpireKey().getSetsMark()) {
       reply.setExpiryMarkId(marks.markKey(key));
     }
-    call.sendReply(reply.build());
+    root.getEffects().sendReply(call, reply.build());
   }
 
-  private void keepKey(KeyRow key, Call call) {
+  private void keepKey(KeyRow key, CallView call) {
     if (key.getState().hasLease()) {
       // Without a commit, a lease from a lost process would start again at each load of its root.
-      root.confirmReply(call, createHint(key));
+      root.getEffects().confirmReply(call, createHint(key));
     } else {
       // A wrong hint only moves the next visit, so it needs no commit.
-      call.sendReply(createHint(key));
+      root.getEffects().sendReply(call, createHint(key));
     }
   }
 
-  private void removeKey(KeyRow key, Call call) {
+  private void removeKey(KeyRow key, CallView call) {
     writer.removeKey(key);
     onRemoved.accept(key);
     long clockMillis = root.getClockMillis();
@@ -82,10 +87,10 @@ record KeyRemover(
             clockMillis - RequestRecords.RETENTION_MILLIS,
             call.getCommand().getExpireKey().getRecordCutoffMs());
     Reply.Builder reply = Reply.newBuilder();
-    if (root.getId().isSingleKey() && !root.getCompactor().tryShrinkRoot(recordCutoffMillis)) {
+    if (root.getId().isSingleKey() && !root.getEffects().tryShrinkRoot(recordCutoffMillis)) {
       reply.getExpiryHintBuilder().setExpiredRootClockMs(clockMillis);
     }
-    root.confirmReply(call, reply.build());
+    root.getEffects().confirmReply(call, reply.build());
   }
 
   /** The sender replaces a 0 with the present time. */

@@ -16,9 +16,9 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.NamePage;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyReplies {
   private KeyReplies() {}
 
-  static Reply describeRefusal(FailureCode code, Call call, KeyState key) {
+  static Reply describeRefusal(FailureCode code, CallView call, KeyState key) {
     Command command = call.getCommand();
     String subject = call.describeSubject();
     if ((code == FailureCode.LEASE_HELD && !key.hasLease())
@@ -106,16 +106,16 @@ public final class KeyReplies {
   }
 
   /** Tells the one-time scan the name in a key's own root. Only its absence needs a commit. */
-  static void sendName(Root root, KeyRow key, Call call) {
+  static void sendName(RootView root, KeyRow key, CallView call) {
     if (key.exists()) {
       NamePage.Builder page = NamePage.newBuilder().addNames(key.getState().getNameBytes());
-      call.sendReply(Reply.newBuilder().setNamePage(page).build());
+      root.getEffects().sendReply(call, Reply.newBuilder().setNamePage(page).build());
     } else {
-      root.confirmReply(call, Reply.getDefaultInstance());
+      root.getEffects().confirmReply(call, Reply.getDefaultInstance());
     }
   }
 
-  public static Reply.Builder reportValidity(KeyRow key, Call call, long token) {
+  public static Reply.Builder reportValidity(KeyRow key, CallView call, long token) {
     boolean isValid =
         KeyRules.isHolder(key.getState(), Holder.newBuilder().setToken(token).build(), false)
             && !key.isTokenBeforeRecovery();
@@ -124,24 +124,26 @@ public final class KeyReplies {
         .setValidForMs(isValid ? call.getMillisUntil(key.reportValidity()) : 0);
   }
 
-  static void confirmRead(Root root, KeyRow key, Call call) {
+  static void confirmRead(RootView root, KeyRow key, CallView call) {
     if (key.getState().hasValue()) {
       confirmWithState(root, key, call, Reply.newBuilder());
     } else {
-      root.confirmReply(
-          call,
-          Outcomes.createFailureReply(
-              FailureCode.NOT_FOUND, "The " + call.describeSubject() + " has no state"));
+      root.getEffects()
+          .confirmReply(
+              call,
+              Outcomes.createFailureReply(
+                  FailureCode.NOT_FOUND, "The " + call.describeSubject() + " has no state"));
     }
   }
 
   /** Adds the key's state to {@code reply}. The value is read while the commit is in flight. */
-  public static void confirmWithState(Root root, KeyRow key, Call call, Reply.Builder reply) {
+  public static void confirmWithState(
+      RootView root, KeyRow key, CallView call, Reply.Builder reply) {
     confirmWithValue(root, key.getEntry(), call, reply);
   }
 
   /** As {@link #confirmWithState}, for the {@code entry} of any version. */
-  static void confirmWithValue(Root root, Entry entry, Call call, Reply.Builder reply) {
+  static void confirmWithValue(RootView root, Entry entry, CallView call, Reply.Builder reply) {
     if (entry.getKey().getValue().hasBlob()) {
       reply.setBlob(entry.getKey().getValue().getBlob());
     }
@@ -149,15 +151,15 @@ public final class KeyReplies {
         Join.afterTwoCalls(
             () -> {
               if (reply.hasFailure()) {
-                call.sendFailure(reply.getFailure());
+                root.getEffects().sendFailure(call, reply.getFailure());
               } else if (call.getCommand().hasGetState() && reply.getState().hasError()) {
-                call.sendFailure(reply.getState().getError());
+                root.getEffects().sendFailure(call, reply.getState().getError());
               } else {
-                call.sendReply(reply.build());
+                root.getEffects().sendReply(call, reply.build());
               }
             });
-    root.confirmReply(call, finish);
-    StateMemory memory = root.getStorage().stateMemory();
+    root.getEffects().confirmReply(call, finish);
+    StateMemory memory = root.getStateMemory();
     int stateBytes = Payloads.getSize(entry.getPayload());
     if (stateBytes > 0 && !memory.hasReplySpace()) {
       reply.setFailure(
@@ -166,7 +168,7 @@ public final class KeyReplies {
       finish.run();
       return;
     }
-    call.addReplyBytes(memory.getReplyPool(), stateBytes);
+    root.getEffects().addReplyBytes(call, memory.getReplyPool(), stateBytes);
     readGrantedState(
         root,
         entry,
@@ -184,23 +186,24 @@ public final class KeyReplies {
 
   /** Reports a key's state for a new holder, or null if it has none. */
   public static void readGrantedState(
-      Root root, Entry entry, Consumer<@Nullable State> onState, Consumer<Failure> onFailure) {
+      RootView root, Entry entry, Consumer<@Nullable State> onState, Consumer<Failure> onFailure) {
     KeyState key = entry.getKey();
     if (!key.hasValue() || key.getValue().hasBlob()) {
       onState.accept(key.hasValue() ? describeState(key).build() : null);
       return;
     }
-    root.readPayload(
-        entry.getPayload(),
-        data -> onState.accept(describeState(key).setData(data).build()),
-        failure -> {
-          // Only a holder can replace a damaged value, so that must not prevent a grant.
-          if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
-            onState.accept(describeState(key).setError(failure).build());
-          } else {
-            onFailure.accept(failure);
-          }
-        });
+    root.getEffects()
+        .readPayload(
+            entry.getPayload(),
+            data -> onState.accept(describeState(key).setData(data).build()),
+            failure -> {
+              // Only a holder can replace a damaged value, so that must not prevent a grant.
+              if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
+                onState.accept(describeState(key).setError(failure).build());
+              } else {
+                onFailure.accept(failure);
+              }
+            });
   }
 
   private static State.Builder describeState(KeyState key) {

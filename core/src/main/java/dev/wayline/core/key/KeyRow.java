@@ -10,7 +10,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyFloor;
 import dev.wayline.core.proto.KeyState;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
@@ -29,7 +29,7 @@ public final class KeyRow {
   private static final RowKey FLOOR_KEY = RowKind.KEY_FLOOR.toKey();
   private static final int HISTORY_SCAN_BYTES = 4 << 10;
 
-  private final Root root;
+  private final RootView root;
   private final RowKey rowKey;
   private Entry entry;
   private Location location;
@@ -41,7 +41,7 @@ public final class KeyRow {
     PAGED
   }
 
-  private KeyRow(Root root, RowKey rowKey, Entry entry, Location location) {
+  private KeyRow(RootView root, RowKey rowKey, Entry entry, Location location) {
     this.root = root;
     this.rowKey = rowKey;
     this.entry = entry;
@@ -53,7 +53,7 @@ public final class KeyRow {
   }
 
   /** Returns a key that the table is known not to have. It may have expired. */
-  public static KeyRow createRow(Root root, RowKey rowKey, String name) {
+  public static KeyRow createRow(RootView root, RowKey rowKey, String name) {
     KeyFloor floor = getFloor(root);
     KeyState.Builder key =
         KeyState.newBuilder()
@@ -64,14 +64,14 @@ public final class KeyRow {
   }
 
   /** Returns the key if it is resident, which every held key is. */
-  public static @Nullable KeyRow findResident(Root root, RowKey rowKey) {
+  public static @Nullable KeyRow findResident(RootView root, RowKey rowKey) {
     Entry entry = root.getTable().getResident(rowKey);
     return entry == null ? null : new KeyRow(root, rowKey, entry, Location.RESIDENT);
   }
 
   /** Finds a key; at once, unless it is free and its block is not cached. */
   public static void loadRow(
-      Root root,
+      RootView root,
       RowKey rowKey,
       String name,
       Consumer<KeyRow> onLoaded,
@@ -81,7 +81,7 @@ public final class KeyRow {
 
   /** As {@link #loadRow}, and also reads what {@link #getHistory} returns. */
   public static void loadWithHistory(
-      Root root,
+      RootView root,
       RowKey rowKey,
       String name,
       Consumer<KeyRow> onLoaded,
@@ -97,7 +97,7 @@ public final class KeyRow {
     root.getTable().readPaged(query, onLoaded, onFailure);
   }
 
-  private static KeyRow findRow(Root root, TreeReader reader, RowKey rowKey, String name) {
+  private static KeyRow findRow(RootView root, TreeReader reader, RowKey rowKey, String name) {
     KeyRow resident = findResident(root, rowKey);
     return resident != null
         ? resident
@@ -118,12 +118,12 @@ public final class KeyRow {
     return versions;
   }
 
-  private static KeyFloor getFloor(Root root) {
+  private static KeyFloor getFloor(RootView root) {
     Entry floor = root.getTable().getResident(FLOOR_KEY);
     return floor == null ? KeyFloor.getDefaultInstance() : floor.getKeyFloor();
   }
 
-  Root getRoot() {
+  RootView getRoot() {
     return root;
   }
 

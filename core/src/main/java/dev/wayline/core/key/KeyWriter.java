@@ -14,9 +14,9 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.HistoryLimit;
 import dev.wayline.core.proto.KeyPolicies;
 import dev.wayline.core.proto.KeyState;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class KeyWriter {
   private final PolicyCache policies;
   private final PolicyRefresher refresher;
   private final IndexWriter index;
-  private final SetMultimap<Root, RowKey> pendingTrims = HashMultimap.create();
+  private final SetMultimap<RootView, RowKey> pendingTrims = HashMultimap.create();
 
   public KeyWriter(PolicyCache policies, CommandSender sender, IndexWriter index) {
     this.policies = policies;
@@ -49,18 +49,19 @@ public final class KeyWriter {
   }
 
   /** Indexes a new key's name during the key's commit, and makes {@code call} wait for both. */
-  public void indexName(KeyRow key, Call call) {
+  public void indexName(KeyRow key, CallView call) {
     if (!isUnindexed(key)) {
       return;
     }
-    Root root = key.getRoot();
+    RootView root = key.getRoot();
     RowKey rowKey = key.getRowKey();
     long token = key.getState().getToken();
-    Runnable releaseReply = call.holdReply();
+    Runnable releaseReply = root.getEffects().holdReply(call);
     index.addName(
         ByteString.copyFromUtf8(key.getState().getName()),
         () -> {
-          root.getScope().runTask(() -> markIndexed(KeyRow.findResident(root, rowKey), token));
+          root.getEffects()
+              .sendLocalMessage(() -> markIndexed(KeyRow.findResident(root, rowKey), token));
           releaseReply.run();
         });
   }
@@ -81,7 +82,7 @@ public final class KeyWriter {
       state.setIdleSinceMs(
           command == null
               ? computeIdleSinceMillis(key)
-              : policies.getMaxClockMillis(key.getRoot().getLoop()));
+              : policies.getMaxClockMillis(key.getRoot().getStorage().loop()));
     } else if (next.getDeadlineMs() < key.getRoot().getClockMillis()) {
       state.setIdleSinceMs(WRITTEN_AFTER_DEADLINE);
     }
@@ -108,7 +109,7 @@ public final class KeyWriter {
    * a root that was not loaded is ended long after its deadline.
    */
   private long computeIdleSinceMillis(KeyRow key) {
-    long clockMillis = policies.getMaxClockMillis(key.getRoot().getLoop());
+    long clockMillis = policies.getMaxClockMillis(key.getRoot().getStorage().loop());
     if (clockMillis == 0
         || !key.getState().hasLease()
         || key.getState().getIdleSinceMs() == WRITTEN_AFTER_DEADLINE) {
@@ -124,7 +125,8 @@ public final class KeyWriter {
   boolean hasOutdatedIdleTime(KeyRow key) {
     KeyPolicies cached = policies.getPolicies();
     long idleSinceMillis = getIdleSinceMillis(key);
-    long idleMillis = policies.getMaxClockMillis(key.getRoot().getLoop()) - idleSinceMillis;
+    long idleMillis =
+        policies.getMaxClockMillis(key.getRoot().getStorage().loop()) - idleSinceMillis;
     return cached != null
         && idleSinceMillis != 0
         && idleMillis > PolicyRules.computeMaxReplyDelayMillis(cached, key.getState().getName());
@@ -136,7 +138,7 @@ public final class KeyWriter {
     state.setIdleSinceMs(
         state.hasLease()
             ? WRITTEN_AFTER_DEADLINE
-            : policies.getMaxClockMillis(key.getRoot().getLoop()) + marginMillis);
+            : policies.getMaxClockMillis(key.getRoot().getStorage().loop()) + marginMillis);
     key.putEntry(key.getEntry().toBuilder().setKey(state).build());
   }
 
@@ -170,34 +172,35 @@ public final class KeyWriter {
   }
 
   private @Nullable KeyPolicies getValidPolicies(KeyRow key) {
-    return refresher.getValidPolicies(key.getRoot().getLoop());
+    return refresher.getValidPolicies(key.getRoot().getStorage().loop());
   }
 
-  boolean hasPendingTrim(Root root) {
+  boolean hasPendingTrim(RootView root) {
     return pendingTrims.containsKey(root);
   }
 
   /**
    * Drops what a write kept for lack of valid policies. If the root is lost, the next write does.
    */
-  private void scheduleTrim(Root root, RowKey rowKey, String name) {
+  private void scheduleTrim(RootView root, RowKey rowKey, String name) {
     if (!pendingTrims.put(root, rowKey)) {
       return;
     }
     Runnable poll =
         () -> {
-          if (refresher.getValidPolicies(root.getLoop()) != null) {
+          if (refresher.getValidPolicies(root.getStorage().loop()) != null) {
             KeyRow.loadWithHistory(root, rowKey, name, this::trimHistory, _ -> {});
           } else {
             scheduleTrim(root, rowKey, name);
           }
         };
-    root.getLoop()
+    root.getStorage()
+        .loop()
         .schedule(
             TRIM_POLL_MILLIS,
             () -> {
               pendingTrims.remove(root, rowKey);
-              root.getScope().runTask(poll);
+              root.getEffects().sendLocalMessage(poll);
             });
   }
 
@@ -208,7 +211,7 @@ public final class KeyWriter {
       KeyState.Builder state = key.getState().toBuilder();
       setLimit(state, limit);
       key.putEntry(key.getEntry().toBuilder().setKey(state).build());
-      key.getRoot().requestCommit();
+      key.getRoot().getEffects().requestCommit();
     }
   }
 
@@ -237,11 +240,14 @@ public final class KeyWriter {
     key.putHistory(kept);
   }
 
-  private static void deleteBlob(Root root, KeyState version) {
+  private static void deleteBlob(RootView root, KeyState version) {
     if (version.getValue().hasBlob()) {
       Deleter deleter = root.getStorage().deleter();
-      root.afterCommit(
-          () -> deleter.deleteBlob(root.getId(), version.getName(), version.getValue().getBlob()));
+      root.getEffects()
+          .afterCommit(
+              () ->
+                  deleter.deleteBlob(
+                      root.getId(), version.getName(), version.getValue().getBlob()));
     }
   }
 

@@ -10,9 +10,10 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.StateValue;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,17 +23,19 @@ final class StateReader {
   private static final long POLICY_POLL_MILLIS = 20;
   private static final long MAX_POLICY_WAIT_MILLIS = 2000;
 
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyWriter writer;
-  private final SetMultimap<RowKey, Call> waitersByKey = LinkedHashMultimap.create();
+  private final SetMultimap<RowKey, CallView> waitersByKey = LinkedHashMultimap.create();
 
-  StateReader(Root root, KeyWriter writer) {
+  StateReader(RootView root, KeyWriter writer) {
     this.root = root;
+    this.effects = root.getEffects();
     this.writer = writer;
   }
 
   /** For a read of a {@code version}, the key's history must be loaded. */
-  void readState(KeyRow key, Call call) {
+  void readState(KeyRow key, CallView call) {
     Command.ReadState read = call.getCommand().getGetState();
     if (read.hasVersion()) {
       readVersion(key, call, read.getVersion());
@@ -49,7 +52,7 @@ final class StateReader {
     }
   }
 
-  void listVersions(KeyRow key, Call call) {
+  void listVersions(KeyRow key, CallView call) {
     List<Entry> entries = writer.listVersions(key);
     if (entries == null) {
       awaitPolicies(key.getRowKey(), call, this::listVersions);
@@ -64,12 +67,12 @@ final class StateReader {
           .setSize(value.getSize())
           .setSha256(Digests.formatHex(value.getSha256()));
     }
-    root.confirmReply(call, Reply.newBuilder().setStateVersions(versions).build());
+    effects.confirmReply(call, Reply.newBuilder().setStateVersions(versions).build());
   }
 
   /** Answers the key's waiters in the commit of its new version. */
   void onVersionChanged(KeyRow key) {
-    for (Call call : List.copyOf(waitersByKey.get(key.getRowKey()))) {
+    for (CallView call : List.copyOf(waitersByKey.get(key.getRowKey()))) {
       if (isModified(key, call)) {
         waitersByKey.remove(key.getRowKey(), call);
         KeyReplies.confirmRead(root, key, call);
@@ -77,7 +80,7 @@ final class StateReader {
     }
   }
 
-  private void readVersion(KeyRow key, Call call, long version) {
+  private void readVersion(KeyRow key, CallView call, long version) {
     List<Entry> entries = writer.listVersions(key);
     if (entries == null) {
       awaitPolicies(key.getRowKey(), call, this::readState);
@@ -93,7 +96,7 @@ final class StateReader {
   }
 
   /** The reader's state is not the key's, but clients reject a state that is not newer. */
-  private void confirmLostVersion(KeyRow key, Call call, long version) {
+  private void confirmLostVersion(KeyRow key, CallView call, long version) {
     if (key.getState().hasValue()) {
       confirmFailure(
           call,
@@ -105,48 +108,56 @@ final class StateReader {
     }
   }
 
-  private void awaitPolicies(RowKey rowKey, Call call, BiConsumer<KeyRow, Call> retry) {
+  private void awaitPolicies(RowKey rowKey, CallView call, BiConsumer<KeyRow, CallView> retry) {
     if (!call.isLive()
-        || call.getMillisUntil(root.getLoop().getMonotonicMillis()) >= MAX_POLICY_WAIT_MILLIS) {
-      call.sendFailure(
-          FailureCode.UNAVAILABLE, "needs the key policies, which its owner has not confirmed yet");
+        || call.getMillisUntil(root.getMonotonicMillis()) >= MAX_POLICY_WAIT_MILLIS) {
+      effects.sendFailure(
+          call,
+          FailureCode.UNAVAILABLE,
+          "needs the key policies, which its owner has not confirmed yet");
       return;
     }
     String name = call.getCommand().getKey();
-    root.getScope()
-        .scheduleTask(
-            POLICY_POLL_MILLIS,
-            () ->
-                KeyRow.loadWithHistory(
-                    root, rowKey, name, key -> retry.accept(key, call), call::sendFailure));
+    effects.scheduleTask(
+        POLICY_POLL_MILLIS,
+        () ->
+            KeyRow.loadWithHistory(
+                root,
+                rowKey,
+                name,
+                key -> retry.accept(key, call),
+                effects.createFailureHandler(call)));
   }
 
-  private void awaitChange(RowKey rowKey, Call call) {
+  private void awaitChange(RowKey rowKey, CallView call) {
     if (waitersByKey.get(rowKey).size() >= Limits.MAX_WAITER_COUNT) {
-      call.sendFailure(
-          FailureCode.OVERLOADED, "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
+      effects.sendFailure(
+          call,
+          FailureCode.OVERLOADED,
+          "exceeds the limit of " + Limits.MAX_WAITER_COUNT + " waiters");
       return;
     }
-    root.checkFreshness(call);
+    effects.checkFreshness(call);
     waitersByKey.put(rowKey, call);
-    call.awaitWaitEnd(() -> root.getScope().runTask(() -> endWait(rowKey, call)));
+    effects.awaitWaitEnd(call, () -> endWait(rowKey, call));
   }
 
-  private void endWait(RowKey rowKey, Call call) {
+  private void endWait(RowKey rowKey, CallView call) {
     waitersByKey.remove(rowKey, call);
     if (call.isLive()) {
       String name = call.getCommand().getKey();
-      KeyRow.loadRow(root, rowKey, name, key -> readState(key, call), call::sendFailure);
+      KeyRow.loadRow(
+          root, rowKey, name, key -> readState(key, call), effects.createFailureHandler(call));
     }
   }
 
-  private void confirmFailure(Call call, FailureCode code, String predicate, long version) {
+  private void confirmFailure(CallView call, FailureCode code, String predicate, long version) {
     String message =
         "The %s %s %s".formatted(call.describeSubject(), predicate, Long.toUnsignedString(version));
-    root.confirmReply(call, Outcomes.createFailureReply(code, message));
+    effects.confirmReply(call, Outcomes.createFailureReply(code, message));
   }
 
-  private static boolean isModified(KeyRow key, Call call) {
+  private static boolean isModified(KeyRow key, CallView call) {
     return KeyRules.isModifiedAfter(
         key.getState(), call.getCommand().getGetState().getAfterVersion());
   }

@@ -13,9 +13,10 @@ import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -60,12 +61,13 @@ final class WaiterQueue {
       new TreeMap<>(comparingLong(Arrival::monotonicMillis).thenComparingLong(Arrival::sequence));
 
   /** Partitions that have a task for the key, with the monotonic times since which they wait. */
-  private final SequencedMap<Call, Long> watchers = new LinkedHashMap<>();
+  private final SequencedMap<CallView, Long> watchers = new LinkedHashMap<>();
 
   /** Calls that do not wait, and would take the reserved key. */
-  private final List<Call> deferredCalls = new ArrayList<>();
+  private final List<CallView> deferredCalls = new ArrayList<>();
 
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Runnable onReservationEnded;
   private final Consumer<WaiterQueue> onEmpty;
   private int waiterCount;
@@ -83,16 +85,17 @@ final class WaiterQueue {
 
   private static final class Position {
     final Arrival arrival;
-    @Nullable Call call;
+    @Nullable CallView call;
 
-    Position(Arrival arrival, Call call) {
+    Position(Arrival arrival, CallView call) {
       this.arrival = arrival;
       this.call = call;
     }
   }
 
-  WaiterQueue(Root root, Runnable onReservationEnded, Consumer<WaiterQueue> onEmpty) {
+  WaiterQueue(RootView root, Runnable onReservationEnded, Consumer<WaiterQueue> onEmpty) {
     this.root = root;
+    this.effects = root.getEffects();
     this.onReservationEnded = onReservationEnded;
     this.onEmpty = onEmpty;
   }
@@ -105,21 +108,21 @@ final class WaiterQueue {
     return reservedPosition != null || reservedPartition != null;
   }
 
-  boolean isReservedFor(Call call) {
+  boolean isReservedFor(CallView call) {
     return reservedPosition != null && reservedPosition.equals(positions.get(getWaiterId(call)));
   }
 
-  void deferCall(Call call) {
+  void deferCall(CallView call) {
     deferredCalls.add(call);
   }
 
-  List<Call> takeDeferredCalls() {
-    List<Call> calls = List.copyOf(deferredCalls);
+  List<CallView> takeDeferredCalls() {
+    List<CallView> calls = List.copyOf(deferredCalls);
     deferredCalls.clear();
     return calls;
   }
 
-  boolean tryAdd(Call call) {
+  boolean tryAdd(CallView call) {
     String waiterId = getWaiterId(call);
     Position replaced = positions.get(waiterId);
     if (replaced == null && positions.size() >= Limits.MAX_WAITER_COUNT) {
@@ -136,19 +139,21 @@ final class WaiterQueue {
     if (replaced == null || replaced.call == null) {
       waiterCount++;
     } else {
-      replaced.call.sendFailure(
-          FailureCode.UNAVAILABLE, "was replaced by a later call of the same waiter");
+      effects.sendFailure(
+          replaced.call,
+          FailureCode.UNAVAILABLE,
+          "was replaced by a later call of the same waiter");
     }
     return true;
   }
 
   /** Removes and returns the call that gets the free key, unless it reserves the key. */
-  @Nullable Call pollCall() {
+  @Nullable CallView pollCall() {
     reservedPosition = null;
     if (reservedPartition != null || (isTasksTurn && tryWakeWatcher())) {
       return null;
     }
-    Call call = pollWaiter();
+    CallView call = pollWaiter();
     if (call == null && reservedPosition == null) {
       tryWakeWatcher();
     }
@@ -162,7 +167,7 @@ final class WaiterQueue {
   void onGranted(Lease lease) {
     long silenceMillis = lease.getTtlMs() * 2L / 3;
     if (waiterCount > 1 && silenceMillis >= MIN_SILENCE_MILLIS) {
-      silenceTimer = root.getScope().scheduleTask(silenceMillis, this::endResumableWaits);
+      silenceTimer = effects.scheduleTask(silenceMillis, this::endResumableWaits);
     }
   }
 
@@ -175,7 +180,7 @@ final class WaiterQueue {
     if (partition.equals(reservedPartition)) {
       reservedPartition = null;
       taskTimer.cancel();
-      root.getScope().executeTask(onReservationEnded);
+      effects.executeTask(onReservationEnded);
     }
     return !isReserved();
   }
@@ -183,7 +188,7 @@ final class WaiterQueue {
   private void endResumableWaits() {
     for (Position position : positionsByArrival.values()) {
       if (position.call != null && !position.call.getCommand().getWaiterId().isEmpty()) {
-        position.call.cancelWait();
+        effects.cancelWait(position.call);
       }
     }
   }
@@ -192,12 +197,12 @@ final class WaiterQueue {
     if (watchers.isEmpty()) {
       return false;
     }
-    Call watcher = Collections.min(watchers.entrySet(), Map.Entry.comparingByValue()).getKey();
+    CallView watcher = Collections.min(watchers.entrySet(), Map.Entry.comparingByValue()).getKey();
     watchers.remove(watcher);
     isTasksTurn = false;
     reservedPartition = watcher.getCommand().getAwaitRelease();
-    taskTimer = root.getScope().scheduleTask(TASK_TIMEOUT_MILLIS, this::expireTaskReservation);
-    watcher.sendReply(Reply.getDefaultInstance());
+    taskTimer = effects.scheduleTask(TASK_TIMEOUT_MILLIS, this::expireTaskReservation);
+    effects.sendReply(watcher, Reply.getDefaultInstance());
     return true;
   }
 
@@ -208,12 +213,12 @@ final class WaiterQueue {
   private void expireTaskReservation() {
     reservedPartition = null;
     while (!watchers.isEmpty()) {
-      watchers.sequencedKeySet().removeFirst().sendReply(Reply.getDefaultInstance());
+      effects.sendReply(watchers.sequencedKeySet().removeFirst(), Reply.getDefaultInstance());
     }
     onReservationEnded.run();
   }
 
-  private @Nullable Call pollWaiter() {
+  private @Nullable CallView pollWaiter() {
     Position first = Iterables.getFirst(positionsByArrival.values(), null);
     if (first == null || first.call == null) {
       reservedPosition = first;
@@ -224,13 +229,13 @@ final class WaiterQueue {
     return first.call;
   }
 
-  boolean isWaiting(Call call) {
+  boolean isWaiting(CallView call) {
     Position position = positions.get(getWaiterId(call));
     return position != null && call.equals(position.call);
   }
 
   /** Removes a waiting call whose wait has ended. */
-  void suspendCall(Call call) {
+  void suspendCall(CallView call) {
     String waiterId = getWaiterId(call);
     Position position = requireNonNull(positions.get(waiterId));
     position.call = null;
@@ -238,30 +243,31 @@ final class WaiterQueue {
     if (call.getCommand().getWaiterId().isEmpty()) {
       removePosition(waiterId, position);
     } else {
-      root.afterCommit(
+      effects.afterCommit(
           () ->
-              root.getScope()
-                  .scheduleTask(NEXT_CALL_TIMEOUT_MILLIS, () -> markOverdue(waiterId, position)));
+              effects.scheduleTask(
+                  NEXT_CALL_TIMEOUT_MILLIS, () -> markOverdue(waiterId, position)));
     }
   }
 
-  void addWatcher(Call call) {
+  void addWatcher(CallView call) {
     if (isReserved() && needsReservationNotice(call)) {
-      call.sendReply(KEY_RESERVED);
+      effects.sendReply(call, KEY_RESERVED);
       return;
     }
-    watchers.put(call, root.getLoop().getMonotonicMillis() - call.getCommand().getWatchAgeMs());
+    watchers.put(call, root.getMonotonicMillis() - call.getCommand().getWatchAgeMs());
     if (isReserved() && awaitsReservationEnd(call)) {
       return;
     }
-    call.awaitWaitEnd(
+    effects.awaitWaitEnd(
+        call,
         () -> {
           if (isReserved() && awaitsReservationEnd(call)) {
             return;
           }
           watchers.remove(call);
           closeIfEmpty();
-          root.getScope().executeTask(() -> confirmHeld(call));
+          effects.executeTask(() -> confirmHeld(call));
         });
   }
 
@@ -275,25 +281,25 @@ final class WaiterQueue {
     answerWatchers(WaiterQueue::awaitsReservationEnd, Outcomes.KEY_HELD);
   }
 
-  private void answerWatchers(Predicate<Call> isSelected, Reply reply) {
-    for (Call watcher : watchers.keySet().stream().filter(isSelected).toList()) {
+  private void answerWatchers(Predicate<CallView> isSelected, Reply reply) {
+    for (CallView watcher : watchers.keySet().stream().filter(isSelected).toList()) {
       watchers.remove(watcher);
-      watcher.sendReply(reply);
+      effects.sendReply(watcher, reply);
     }
   }
 
-  private static boolean needsReservationNotice(Call watcher) {
+  private static boolean needsReservationNotice(CallView watcher) {
     return watcher.getCommand().hasWatchAgeMs() && watcher.getCommand().getWaitMs() > 0;
   }
 
-  private static boolean awaitsReservationEnd(Call watcher) {
+  private static boolean awaitsReservationEnd(CallView watcher) {
     return watcher.getCommand().hasWatchAgeMs() && watcher.getCommand().getWaitMs() == 0;
   }
 
   /** Another server may have released the key, and nothing else may commit this root. */
-  private void confirmHeld(Call watcher) {
+  private void confirmHeld(CallView watcher) {
     if (watcher.isLive()) {
-      root.confirmReply(watcher, Outcomes.KEY_HELD);
+      effects.confirmReply(watcher, Outcomes.KEY_HELD);
     }
   }
 
@@ -309,7 +315,7 @@ final class WaiterQueue {
           overdueWaiters.remove(waiterId);
           closeIfEmpty();
         };
-    Cancellable timer = root.getScope().scheduleTask(POSITION_RETENTION_MILLIS, forget);
+    Cancellable timer = effects.scheduleTask(POSITION_RETENTION_MILLIS, forget);
     overdueWaiters.put(waiterId, new OverdueWaiter(position.arrival, timer));
     removePosition(waiterId, position);
     if (position.equals(reservedPosition)) {
@@ -326,8 +332,8 @@ final class WaiterQueue {
   }
 
   /** A waiter that returns after a change of owner has its first call's time in a generated ID. */
-  private Arrival createArrival(Call call) {
-    long nowMillis = root.getLoop().getMonotonicMillis();
+  private Arrival createArrival(CallView call) {
+    long nowMillis = root.getMonotonicMillis();
     long ageMillis = call.getMillisUntil(nowMillis);
     RequestKey request = call.getCommand().getRequest();
     long waiterTimeMillis = RequestIds.parseTimeMillis(call.getCommand().getWaiterId());
@@ -335,7 +341,7 @@ final class WaiterQueue {
     // A first call's arrival is more exact than its client's estimate of the cluster time.
     boolean isFirstCall = request.getFirstAttempt() && startTimeMillis == request.getTimeMs();
     if (startTimeMillis != 0 && !isFirstCall) {
-      long clusterTimeMillis = root.getStorage().clusterClock().getTimeMillis(root.getLoop());
+      long clusterTimeMillis = root.getClusterTimeMillis();
       ageMillis = Math.max(ageMillis, clusterTimeMillis - startTimeMillis);
     }
     return new Arrival(nowMillis - ageMillis, arrivalCount++);
@@ -359,7 +365,7 @@ final class WaiterQueue {
     }
   }
 
-  private static String getWaiterId(Call call) {
+  private static String getWaiterId(CallView call) {
     Command command = call.getCommand();
     return command.getWaiterId().isEmpty()
         ? Long.toHexString(command.getRequest().getHigh())

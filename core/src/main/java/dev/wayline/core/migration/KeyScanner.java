@@ -18,6 +18,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyScan;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.runtime.BackgroundJob;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * <p>A listing can lag by any time. So the scan first writes an empty key root under each prefix,
  * its <em>existence marker</em>, and repeats a listing that lacks it.
  */
-public final class KeyScanner implements NameScan {
+public final class KeyScanner extends BackgroundJob implements NameScan {
   private static final Logger logger = LoggerFactory.getLogger(KeyScanner.class);
   private static final RowKey ROW_KEY = RowKind.KEY_SCAN.toKey();
   private static final int SCAN_BYTES = 64 << 10;
@@ -58,7 +59,6 @@ public final class KeyScanner implements NameScan {
   private final Root root;
   private final CommandSender sender;
   private final Consumer<ByteString> addName;
-  private boolean isRunning;
 
   /**
    * By their prefixes: the existence markers that no listing with only readable roots has had yet.
@@ -66,28 +66,30 @@ public final class KeyScanner implements NameScan {
   private final NavigableMap<Integer, RootId> existenceMarkers = new TreeMap<>();
 
   public KeyScanner(Root root, CommandSender sender, Consumer<ByteString> addName) {
+    super(root.getJobs());
     this.root = root;
     this.sender = sender;
     this.addName = addName;
   }
 
   @Override
-  public boolean isRunning() {
-    return isRunning;
+  public boolean startIfIncomplete() {
+    startIfNeeded();
+    return hasWork();
   }
 
   @Override
-  public boolean startIfIncomplete() {
-    if (root.getFormat().getHasCompleteKeyIndex() || getProgress().getIsComplete()) {
-      return false;
-    }
-    if (!isRunning && root.getId().kind() == RootRef.Kind.SHARD) {
+  protected boolean hasWork() {
+    return !root.getFormat().getHasCompleteKeyIndex() && !getProgress().getIsComplete();
+  }
+
+  @Override
+  protected void startRun() {
+    if (root.getId().kind() == RootRef.Kind.SHARD) {
       root.getScope().executeTask(this::scanShard);
-    } else if (!isRunning) {
+    } else {
       root.getScope().scheduleTask(EXISTENCE_MARKER_DELAY_MILLIS, this::writeExistenceMarkers);
     }
-    isRunning = true;
-    return true;
   }
 
   private void scanShard() {
@@ -112,7 +114,7 @@ public final class KeyScanner implements NameScan {
         .readPaged(
             reader -> reader.scanRows(start, prefix.getPrefixEnd(), SCAN_BYTES),
             onRows,
-            _ -> isRunning = false);
+            _ -> finishRun());
   }
 
   private void writeExistenceMarkers() {
@@ -190,7 +192,7 @@ public final class KeyScanner implements NameScan {
   /** Continues after a commit, which paces the scan and bounds its uncommitted rows. */
   private void saveProgress(KeyScan.Builder progress, Runnable nextStep) {
     root.getTable().putResident(ROW_KEY, Entry.newBuilder().setKeyScan(progress).build());
-    root.afterCommit(progress.getIsComplete() ? () -> isRunning = false : nextStep);
+    root.afterCommit(progress.getIsComplete() ? this::finishRun : nextStep);
   }
 
   /** One attempt to add the names of all key roots under one prefix. */

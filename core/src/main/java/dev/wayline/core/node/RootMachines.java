@@ -84,7 +84,7 @@ final class RootMachines implements MachineFactory {
 
     CombinedMachine(Root root) {
       this.root = root;
-      keys = new TaskKeys(root, sender, keyWriter, this::applyLocalResult);
+      keys = new TaskKeys(root, keyWriter, this::applyLocalResult);
       keyMetadata =
           switch (root.getId().kind()) {
             case CATALOG -> new PolicyMachine(root);
@@ -118,13 +118,23 @@ final class RootMachines implements MachineFactory {
         case PUT_KEY_POLICY, DELETE_KEY_POLICY, LIST_KEY_POLICIES, AWAIT_KEY_POLICIES ->
             keyMetadata.applyCall(call);
         case OPERATION_NOT_SET -> UNSUPPORTED.applyCall(call);
-        default -> (command.getKey().isEmpty() ? queues : keys).applyCall(call);
+        default -> {
+          if (command.getKey().isEmpty()) {
+            queues.applyCall(call);
+          } else {
+            keys.applyCall(call);
+          }
+        }
       }
     }
 
     @Override
     public void expireRow(RowKey key, Entry entry) {
-      (entry.hasKey() ? keys : queues).expireRow(key, entry);
+      if (entry.hasKey()) {
+        keys.expireRow(key);
+      } else {
+        queues.expireRow(key, entry);
+      }
     }
 
     @Override

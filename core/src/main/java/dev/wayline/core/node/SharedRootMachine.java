@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 /** Everything but the keys of a shard, a partition's root or the catalog. */
 final class SharedRootMachine implements StateMachine {
   final Partitions partitions;
-  private final RetainedRows retained;
+
   private final GroupCountsTable groupCountsTable;
   private final Groups groups;
 
@@ -35,9 +35,9 @@ final class SharedRootMachine implements StateMachine {
       QueueDirectory directory,
       KeyClient keys,
       Set<QueueEntry> announcedQueues) {
-    retained = new RetainedRows(root);
+    RetainedRows retained = new RetainedRows(root);
     groupCountsTable = new GroupCountsTable(root, sender);
-    partitions = new Partitions(root, sender, directory, keys, groupCountsTable, retained);
+    partitions = new Partitions(root, directory, keys, groupCountsTable, retained);
     groups =
         new Groups(
             root,
@@ -82,10 +82,7 @@ final class SharedRootMachine implements StateMachine {
 
   @Override
   public boolean hasBackgroundWork() {
-    return partitions.hasBackgroundWork()
-        || queues.hasBackgroundWork()
-        || groupCountsTable.hasBackgroundWork()
-        || retained.isScanning();
+    return partitions.hasBackgroundWork() || groupCountsTable.hasBackgroundWork();
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.proto.Command.Relay.Part;
+import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.NewBatches;
@@ -16,8 +17,9 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
 import dev.wayline.core.queue.relay.RelayRules;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Accepts another root's follow-ups and moved messages exactly once, by a high-water mark that
@@ -37,7 +40,9 @@ import java.util.function.Consumer;
  * repeat the relay; the mark then answers its next attempt.
  */
 public final class Inbox {
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
+  private final Predicate<DataObject> isAdopted;
   private final Join.Step<String, PartitionMachine> partitionLoader;
 
   /** The mark keys of the sources for which items are being written. */
@@ -46,8 +51,13 @@ public final class Inbox {
   /** The new follow-ups for one partition. */
   private record Arrival(PartitionMachine machine, Part firstPart, List<LocatedBatch> batches) {}
 
-  Inbox(Root root, Join.Step<String, PartitionMachine> partitionLoader) {
+  Inbox(
+      RootView root,
+      Predicate<DataObject> isAdopted,
+      Join.Step<String, PartitionMachine> partitionLoader) {
     this.root = root;
+    this.isAdopted = isAdopted;
+    this.effects = root.getEffects();
     this.partitionLoader = partitionLoader;
   }
 
@@ -64,7 +74,7 @@ public final class Inbox {
     return !stagingSources.isEmpty();
   }
 
-  void acceptRelay(Call call) {
+  void acceptRelay(CallView call) {
     if (!call.isLive()) {
       return;
     }
@@ -80,12 +90,12 @@ public final class Inbox {
                         onFailure),
                 arrivals ->
                     readMark(call, presentMark -> finishRelay(call, arrivals, mark, presentMark)),
-                call::sendFailure));
+                effects.createFailureHandler(call)));
   }
 
   /** Reports an arrival without batches if the relay must start again. */
   private void prepareArrival(
-      Call call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
+      CallView call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
     List<NewBatch> batches = new ArrayList<>();
     parts.forEach(
         part ->
@@ -117,13 +127,14 @@ public final class Inbox {
   }
 
   private void locateBatches(
-      Call call,
+      CallView call,
       PartitionMachine machine,
       List<NewBatch> batches,
       Consumer<List<LocatedBatch>> callback) {
     RowKey source = getMarkKey(call);
     if (!stagingSources.add(source)) {
-      call.sendFailure(FailureCode.UNAVAILABLE, "must wait for the items of an earlier relay");
+      effects.sendFailure(
+          call, FailureCode.UNAVAILABLE, "must wait for the items of an earlier relay");
       return;
     }
     machine.enqueuer.locateBatches(
@@ -135,15 +146,15 @@ public final class Inbox {
         });
   }
 
-  private void finishRelay(Call call, List<Arrival> arrivals, long selectedMark, long mark) {
+  private void finishRelay(CallView call, List<Arrival> arrivals, long selectedMark, long mark) {
     switch (RelayRules.decideRelay(call.getCommand().getRelay(), selectedMark, mark)) {
       case RelayRules.Restart() -> acceptRelay(call);
-      case RelayRules.Duplicate() -> root.confirmReply(call, Reply.getDefaultInstance());
+      case RelayRules.Duplicate() -> effects.confirmReply(call, Reply.getDefaultInstance());
       case RelayRules.Accept(long newMark) -> publishArrivals(call, arrivals, mark, newMark);
     }
   }
 
-  private void publishArrivals(Call call, List<Arrival> arrivals, long mark, long newMark) {
+  private void publishArrivals(CallView call, List<Arrival> arrivals, long mark, long newMark) {
     if (!Iterables.all(arrivals, this::isPublishable)) {
       acceptRelay(call);
       return;
@@ -157,7 +168,7 @@ public final class Inbox {
     }
     root.getTable()
         .replacePaged(getMarkKey(call), mark == 0 ? null : toEntry(mark), toEntry(newMark));
-    root.confirmReply(call, reply.build());
+    effects.confirmReply(call, reply.build());
   }
 
   private boolean isPublishable(Arrival arrival) {
@@ -165,20 +176,19 @@ public final class Inbox {
     return !arrival.batches.isEmpty()
         && arrival.machine.mayStore(Lists.transform(arrival.batches, LocatedBatch::batch))
         && Iterables.all(
-            arrival.batches,
-            batch -> batch.object() == null || root.getStager().isAdopted(batch.object()));
+            arrival.batches, batch -> batch.object() == null || isAdopted.test(batch.object()));
   }
 
-  private void readMark(Call call, Consumer<Long> onMark) {
+  private void readMark(CallView call, Consumer<Long> onMark) {
     RowKey key = getMarkKey(call);
     root.getTable()
         .readPaged(
             reader -> reader.findEntry(key).map(Entry::getOutgoingNumber).orElse(0L),
             onMark,
-            call::sendFailure);
+            effects.createFailureHandler(call));
   }
 
-  private static RowKey getMarkKey(Call call) {
+  private static RowKey getMarkKey(CallView call) {
     var relay = call.getCommand().getRelay();
     return toMarkKey(relay.getSource(), relay.getChannel());
   }

@@ -25,7 +25,6 @@ public final class PartitionImporter implements Subqueue.Listener {
     partition =
         new Partition(
             root,
-            sender,
             new GroupCountsTable(root, sender),
             new RetainedRows(root),
             digest,
@@ -35,7 +34,7 @@ public final class PartitionImporter implements Subqueue.Listener {
   }
 
   public void setCounters(QueueEntry queue, long lastSequence, long lastOutgoingNumber) {
-    partition.state.setQueue(queue).setLastSequence(lastSequence);
+    partition.editState().setQueue(queue).setLastSequence(lastSequence);
     partition.table.putResident(
         Outbox.COUNTER_KEY, Entry.newBuilder().setOutgoingNumber(lastOutgoingNumber).build());
   }
@@ -46,7 +45,7 @@ public final class PartitionImporter implements Subqueue.Listener {
       partition.replaceDelivery(null, entry);
     } else {
       // The retried subqueue is ordered by this number, and must follow the sequence numbers.
-      partition.state.setLastRetryNumber(entry.getMessage().getSequence());
+      partition.editState().setLastRetryNumber(entry.getMessage().getSequence());
       subqueues.addEntry(entry);
     }
   }
@@ -60,12 +59,11 @@ public final class PartitionImporter implements Subqueue.Listener {
   }
 
   public void finish() {
-    partition.state.setLastRetryNumber(partition.state.getLastSequence() + 1);
+    partition.editState().setLastRetryNumber(partition.getState().getLastSequence() + 1);
     subqueues.saveState();
     subqueues.close();
     partition.table.putResident(
-        Partitions.toRowKey(partition.getRoutes().digest()),
-        Entry.newBuilder().setPartition(partition.state).build());
+        Partitions.toRowKey(partition.getRoutes().digest()), partition.encodeState());
   }
 
   @Override

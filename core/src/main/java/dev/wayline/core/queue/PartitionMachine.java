@@ -31,6 +31,7 @@ import dev.wayline.core.queue.delivery.LoadReporter;
 import dev.wayline.core.queue.delivery.Settlement;
 import dev.wayline.core.queue.delivery.SpeculativeDequeues;
 import dev.wayline.core.queue.enqueue.Enqueuer;
+import dev.wayline.core.queue.enqueue.ItemStager;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.MessageMover;
 import dev.wayline.core.queue.relay.Outbox;
@@ -43,10 +44,11 @@ import dev.wayline.core.queue.storage.SharedScan;
 import dev.wayline.core.queue.storage.SubqueueCursor;
 import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.retention.RetainedRows;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +66,8 @@ final class PartitionMachine {
   final Enqueuer enqueuer;
   final Settlement settlement;
   final CancelCleaner cancelCleaner;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Outbox outbox;
   private final Partition partition;
   private final ConsumerQueue consumers;
@@ -74,16 +77,15 @@ final class PartitionMachine {
   private final PurgeCleaner cleaner;
   private final MessageMover mover;
   private final MessageEditor editor;
-  private final QueueReopener reopener;
+
   private final QueueSizer sizer;
   private final Coordinator coordinator;
   private final HeldPollCounts heldPolls = new HeldPollCounts();
-  private final List<Call> listingCalls = new ArrayList<>(0);
+  private final List<CallView> listingCalls = new ArrayList<>(0);
   private boolean isEvicted;
 
   PartitionMachine(
       Root root,
-      CommandSender sender,
       KeyClient keys,
       GroupCountsTable groupCountsTable,
       RetainedRows retained,
@@ -92,10 +94,11 @@ final class PartitionMachine {
       PartitionState stored,
       Consumer<PartitionMachine> onChange) {
     this.root = root;
+    this.effects = root.getEffects();
     this.outbox = outbox;
     partition =
         new Partition(
-            root, sender, groupCountsTable, retained, digest, stored, () -> onChange.accept(this));
+            root, groupCountsTable, retained, digest, stored, () -> onChange.accept(this));
     speculations = new SpeculativeDequeues(partition, keys, this::requeueDelivery);
     consumers = new ConsumerQueue(partition, keys, speculations, outbox, this::onLoadChange);
     scheduler = consumers.scheduler;
@@ -103,12 +106,20 @@ final class PartitionMachine {
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
     load = new LoadReporter(partition, consumers, sizer);
     mover = new MessageMover(partition, scheduler::getSubqueues, outbox);
-    enqueuer = new Enqueuer(partition, keys, consumers, load, mover, this::updateQueue);
+    enqueuer =
+        new Enqueuer(
+            partition,
+            keys,
+            consumers,
+            load,
+            mover,
+            new ItemStager(root, partition),
+            this::updateQueue);
     settlement = new Settlement(partition, keys, scheduler, outbox);
     cleaner = new PurgeCleaner(partition);
     cancelCleaner = new CancelCleaner(partition, scheduler);
     editor = new MessageEditor(partition, consumers, outbox, this::getMoveIndexLimit);
-    reopener = new QueueReopener(partition, scheduler, this::updateQueue);
+    var _ = new QueueReopener(partition, scheduler, this::updateQueue);
   }
 
   /** Restores a delivery, a key lock or a blocked key. The blocked keys must come last. */
@@ -126,9 +137,8 @@ final class PartitionMachine {
   void start() {
     // A change of layout copies the catalog's settings without applying them.
     clearDisabledOrder();
-    cleaner.startIfNeeded();
     scheduler.getSubqueues().sequencer.requestAdvance();
-    scheduler.converter.startIfNeeded();
+    partition.jobs.startJobs();
     settlement.recoverTasks(_ -> true);
     sizer.announceMessages();
     if (load.isOverloaded()) {
@@ -136,7 +146,7 @@ final class PartitionMachine {
     }
     notifyCoordinator();
     if (!root.isConfirmed()) {
-      root.afterCommit(consumers::onMessagesReady);
+      effects.afterCommit(consumers::onMessagesReady);
     }
   }
 
@@ -156,7 +166,7 @@ final class PartitionMachine {
     return !isEvicted && partition.mayStore(batches);
   }
 
-  void applyCall(Call call) {
+  void applyCall(CallView call) {
     Command command = call.getCommand();
     updateQueue(command.getQueue());
     switch (command.getOperationCase()) {
@@ -173,7 +183,7 @@ final class PartitionMachine {
         // The completion's `next` may be waiting for the task's successor.
         scheduler.getSubqueues().sequencer.advance();
         speculations.confirmCompletion(command.getApplyTaskResult().getRequestHash());
-        root.confirmReply(call, Reply.getDefaultInstance());
+        effects.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
       case GET_COUNTS -> sendCounts(call);
@@ -187,20 +197,21 @@ final class PartitionMachine {
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
         coordinator.wakeFor(command.getWakeCoordinator());
-        call.sendReply(Reply.getDefaultInstance());
+        effects.sendReply(call, Reply.getDefaultInstance());
       }
       case RECORD_REDIRECTS -> DequeueResponder.recordRedirects(root, call);
       case REPORT_HELD_POLLS -> {
         heldPolls.recordReport(command.getReportHeldPolls(), root.getClockMillis());
-        call.sendReply(Reply.getDefaultInstance());
+        effects.sendReply(call, Reply.getDefaultInstance());
       }
       case CLOSE_PARTITION -> closeIfEmpty(call);
       case UPDATE_QUEUE -> {
         partition.updatePendingIndexLimit(command.getPendingIndexLimit());
-        root.confirmReply(call, partition.newReply(call).build());
+        effects.confirmReply(call, partition.newReply(call).build());
       }
       default ->
-          call.sendFailure(FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
+          effects.sendFailure(
+              call, FailureCode.UNAVAILABLE, "is not supported by the partition's owner");
     }
   }
 
@@ -231,7 +242,7 @@ final class PartitionMachine {
         partition.getDeliveryCount(),
         partition.getInFlightCount(),
         scheduler.blocked.getMessageCount());
-    return Entry.newBuilder().setPartition(partition.state).build();
+    return partition.encodeState();
   }
 
   /** Frees buffers and advances the counts. */
@@ -243,27 +254,25 @@ final class PartitionMachine {
     }
     listingCalls.removeIf(call -> !call.isLive());
     scheduler.listScans(false).forEach(SharedScan::start);
-    mover.startIfNeeded();
-    scheduler.converter.startIfNeeded();
-    reopener.startIfNeeded();
+    startJobs();
+  }
+
+  private void startJobs() {
+    mover.planSpreading();
+    partition.jobs.startJobs();
   }
 
   boolean hasBackgroundWork() {
-    return cleaner.isRunning()
-        || cancelCleaner.isRunning()
+    return partition.jobs.hasRunningJobs()
         || scheduler.getSubqueues().sequencer.hasWork()
-        || scheduler.converter.isRunning()
-        || scheduler.limit.isRunning()
-        || coordinator.isRunning()
-        || reopener.isRunning()
-        || mover.isSpreading();
+        || coordinator.isRunning();
   }
 
   /** Returns whether the partition has no call, no timer and no resident row besides its own. */
   boolean isEvictable() {
     return !hasBackgroundWork()
         // An eviction discards the state of a partition that has no catalog entry.
-        && (getQueue().getVersion() > 0 || !partition.state.hasPendingIndexLimit())
+        && (getQueue().getVersion() > 0 || !partition.getState().hasPendingIndexLimit())
         && partition.getDeliveryCount()
                 + scheduler.locks.getLockCount()
                 + scheduler.blocked.getMessageCount()
@@ -272,7 +281,7 @@ final class PartitionMachine {
         && consumers.isIdle()
         && enqueuer.isIdle()
         && editor.isIdle()
-        && listingCalls.stream().noneMatch(Call::isLive)
+        && listingCalls.stream().noneMatch(CallView::isLive)
         && load.isIdle()
         && scheduler.listScans(true).stream().noneMatch(SharedScan::isRunning);
   }
@@ -340,9 +349,13 @@ final class PartitionMachine {
   }
 
   private void clearDisabledOrder() {
-    if (!partition.isOrdered()) {
-      scheduler.locks.releaseAllLocks();
-      partition.state.clearUsesSequencer().clearConvertsFreshSubqueue();
+    if (partition.isOrdered()) {
+      return;
+    }
+    scheduler.locks.releaseAllLocks();
+    if (partition.getState().getUsesSequencer()
+        || partition.getState().getConvertsFreshSubqueue()) {
+      partition.editState().clearUsesSequencer().clearConvertsFreshSubqueue();
     }
   }
 
@@ -352,8 +365,7 @@ final class PartitionMachine {
       scheduler.getSubqueues().sequencer.requestAdvance();
       notifyCoordinator();
       enqueuer.appender.closeBatch();
-      mover.startIfNeeded();
-      scheduler.converter.startIfNeeded();
+      startJobs();
       consumers.onMessagesReady();
     }
   }
@@ -361,11 +373,10 @@ final class PartitionMachine {
   private void notifyCoordinator() {
     if (partition.getIndex() == 0) {
       coordinator.onQueueChanged();
-      scheduler.limit.startIfNeeded();
     }
   }
 
-  private void sendCounts(Call call) {
+  private void sendCounts(CallView call) {
     if (call.getCommand().getGetCounts().getIsEstimate()) {
       SharedScan.runAll(
           scheduler.listScans(/* includesAge= */ false),
@@ -382,14 +393,14 @@ final class PartitionMachine {
     }
   }
 
-  private void confirmCounts(Call call) {
+  private void confirmCounts(CallView call) {
     GetQueueResponse counts = countMessages();
-    root.confirmReply(
+    effects.confirmReply(
         call,
         Reply.newBuilder()
             .setCounts(counts)
-            .setReadyMoves(partition.state.getReadyMoves())
-            .setDelayedMoves(partition.state.getDelayedMoves())
+            .setReadyMoves(partition.getState().getReadyMoves())
+            .setDelayedMoves(partition.getState().getDelayedMoves())
             .setOutcome(
                 Outcome.newBuilder()
                     .setPartitionIndexLimit(
@@ -399,7 +410,7 @@ final class PartitionMachine {
             .build());
   }
 
-  private void listMessages(Call call) {
+  private void listMessages(CallView call) {
     enqueuer.appender.closeBatch();
     listingCalls.add(call);
     BooleanSupplier isSequenced = scheduler.getSubqueues().sequencer.createBarrier();
@@ -412,20 +423,21 @@ final class PartitionMachine {
             new PartitionListing(partition, scheduler, call, page -> sendPage(call, page)).start();
           } else {
             // The sequencer would move tasks to rows that the scan has passed.
-            call.sendFailure(
-                FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
+            effects.sendFailure(
+                call, FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
           }
         });
   }
 
   /** A listing may pass this partition only once the messages that have left it have arrived. */
-  private void sendPage(Call call, MessagePage.Builder page) {
+  private void sendPage(CallView call, MessagePage.Builder page) {
     Command.ListMessages request = call.getCommand().getListMessages();
     boolean needsArrivals =
         isMovingMessages() && ListingRules.mayMove(request.getFilter().getState());
     page.setHasMoves(getMoveIndexLimit() > 0)
         .setEstimatedCount(Math.max(page.getEstimatedCount(), needsArrivals ? 1 : 0));
-    Runnable send = () -> root.confirmReply(call, Reply.newBuilder().setMessagePage(page).build());
+    Runnable send =
+        () -> effects.confirmReply(call, Reply.newBuilder().setMessagePage(page).build());
     if (needsArrivals && request.getMaxCount() > 0 && !page.hasNext()) {
       outbox.awaitMoves(getDigest().high(), call::isLive, send);
     } else {
@@ -433,19 +445,24 @@ final class PartitionMachine {
     }
   }
 
-  private void closeIfEmpty(Call call) {
+  private void closeIfEmpty(CallView call) {
     if (!isEmpty()
         || cleaner.isRunning()
         || scheduler.getSubqueues().sequencer.hasWork()
         || !partition.groups.isReported()) {
-      call.sendFailure(FailureCode.UNAVAILABLE, "must wait until the partition has drained");
+      effects.sendFailure(
+          call, FailureCode.UNAVAILABLE, "must wait until the partition has drained");
       return;
     }
-    root.getStorage().counters().incrementCounter(Counter.PARTITION_CLOSES);
-    partition.state.setClosedVersion(
-        Math.max(partition.state.getClosedVersion(), call.getCommand().getQueue().getVersion()));
-    partition.markChanged();
-    root.confirmReply(call, Reply.getDefaultInstance());
+    root.getCounters().incrementCounter(Counter.PARTITION_CLOSES);
+    partition
+        .editState()
+        .setClosedVersion(
+            Math.max(
+                partition.getState().getClosedVersion(),
+                call.getCommand().getQueue().getVersion()));
+
+    effects.confirmReply(call, Reply.getDefaultInstance());
   }
 
   private boolean isMovingMessages() {
@@ -455,8 +472,8 @@ final class PartitionMachine {
   /** Returns a number above the index of every partition to which messages have moved from here. */
   private int getMoveIndexLimit() {
     return Math.max(
-        partition.state.getReadyMoves().getSentCount(),
-        partition.state.getDelayedMoves().getSentCount());
+        partition.getState().getReadyMoves().getSentCount(),
+        partition.getState().getDelayedMoves().getSentCount());
   }
 
   /**
@@ -464,7 +481,7 @@ final class PartitionMachine {
    * have arrived, and its {@code partition_index_limit} makes the caller purge their partitions
    * once more.
    */
-  private void applyPurge(Call call) {
+  private void applyPurge(CallView call) {
     enqueuer.appender.closeBatch();
     Outcome outcome =
         root.getDeduplicator()
@@ -476,21 +493,21 @@ final class PartitionMachine {
                         .setPartitionIndexLimit(getMoveIndexLimit())
                         .build());
     if (outcome != null) {
-      root.requestCommit();
+      effects.requestCommit();
       outbox.awaitMoves(
           getDigest().high(),
           call::isLive,
-          () -> root.confirmReply(call, Outcomes.createReply(outcome)));
+          () -> effects.confirmReply(call, Outcomes.createReply(outcome)));
     }
   }
 
-  private void applyCounted(Call call, LongSupplier rule) {
+  private void applyCounted(CallView call, LongSupplier rule) {
     enqueuer.appender.closeBatch();
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(call, () -> Outcome.newBuilder().setMessageCount(rule.getAsLong()).build());
     if (outcome != null) {
-      root.confirmReply(call, Outcomes.createReply(outcome));
+      effects.confirmReply(call, Outcomes.createReply(outcome));
     }
   }
 

@@ -23,7 +23,6 @@ import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
@@ -47,7 +46,7 @@ public final class Partitions implements StateMachine {
   private static final int MACHINE_MEMORY_BYTES = 4000;
 
   private final Root root;
-  private final CommandSender sender;
+
   private final QueueDirectory directory;
   private final KeyClient keys;
   private final GroupCountsTable groupCountsTable;
@@ -60,21 +59,21 @@ public final class Partitions implements StateMachine {
 
   public Partitions(
       Root root,
-      CommandSender sender,
       QueueDirectory directory,
       KeyClient keys,
       GroupCountsTable groupCountsTable,
       RetainedRows retained) {
     this.root = root;
-    this.sender = sender;
+
     this.directory = directory;
     this.keys = keys;
     this.groupCountsTable = groupCountsTable;
     this.retained = retained;
-    outbox = new Outbox(root, sender, directory, this::tryAppend);
+    outbox = new Outbox(root, directory, this::tryAppend);
     inbox =
         new Inbox(
             root,
+            root.getStager()::isAdopted,
             (queue, onLoaded, onFailure) ->
                 loadMachine(directory.getRoutes(queue).digest(), onLoaded, onFailure));
     Table table = root.getTable();
@@ -91,7 +90,9 @@ public final class Partitions implements StateMachine {
     groupCountsTable.setCleanupListener(
         member ->
             loadMachine(
-                GroupIds.getDigest(member), machine -> machine.cancelCleaner.startScan(), _ -> {}));
+                GroupIds.getDigest(member),
+                machine -> machine.cancelCleaner.startIfNeeded(),
+                _ -> {}));
   }
 
   @Override
@@ -227,7 +228,6 @@ public final class Partitions implements StateMachine {
     PartitionMachine machine =
         new PartitionMachine(
             root,
-            sender,
             keys,
             groupCountsTable,
             retained,

@@ -7,10 +7,12 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.RetentionTotals;
+import dev.wayline.core.runtime.PagedScan;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import dev.wayline.core.table.TreeReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>There is no index by time. A scan removes the expired rows whenever the mean of all expiries
  * has passed. With equal durations, that is when half of the rows have expired.
  */
-public final class RetainedRows {
+public final class RetainedRows extends PagedScan {
   public static final RowKey TOTALS_KEY = RowKind.RETENTION_TOTALS.toKey();
 
   private static final RowKey START_KEY = RowKind.UNIQUE_ID.toKey();
@@ -48,23 +50,20 @@ public final class RetainedRows {
   private final RetentionTotals.Builder totals;
   private long lookupClockMillis;
   private boolean isLoading;
-  private boolean isScanning;
+
   private boolean isCheckScheduled;
 
   private record Lookup(
       List<RowKey> keys, BooleanSupplier isLive, Runnable onLoaded, Consumer<Failure> onFailure) {}
 
   public RetainedRows(Root root) {
+    super(root.getJobs(), root.getTable());
     this.root = root;
     totals =
         requireNonNullElse(root.getTable().getResident(TOTALS_KEY), Entry.getDefaultInstance())
             .getRetentionTotals()
             .toBuilder();
     scanIfDue();
-  }
-
-  public boolean isScanning() {
-    return isScanning;
   }
 
   /**
@@ -178,34 +177,32 @@ public final class RetainedRows {
   }
 
   private void scanIfDue() {
-    if (!isScanning
-        && totals.getExpirySumMs() < (double) totals.getRowCount() * root.getClockMillis()) {
-      isScanning = true;
-      root.afterCommit(() -> removeExpiredRows(START_KEY));
-    }
+    startIfNeeded();
     scheduleCheck();
   }
 
-  private void removeExpiredRows(RowKey start) {
-    int pageBytes = BLOCKS_PER_SCAN_PAGE * root.getStorage().config().limits().blockBytes();
-    root.getTable()
-        .readPaged(
-            reader -> reader.scanRows(start, END_KEY, pageBytes),
-            page -> {
-              long clockMillis = root.getClockMillis();
-              for (Row row : page.rows()) {
-                if (row.getEntry().getExpiryMs() <= clockMillis) {
-                  loadedRows.remove(row.getKey());
-                  replaceRow(row.getKey(), row.getEntry(), null);
-                }
-              }
-              root.requestCommit();
-              RowKey next = page.next();
-              isScanning = next != null;
-              if (next != null) {
-                root.continueCleanup(page.rows().size(), () -> removeExpiredRows(next));
-              }
-            },
-            _ -> isScanning = false);
+  @Override
+  protected boolean hasWork() {
+    return totals.getExpirySumMs() < (double) totals.getRowCount() * root.getClockMillis();
+  }
+
+  @Override
+  protected TreeReader.RowPage readPage(TreeReader reader, @Nullable RowKey position) {
+    return reader.scanRows(
+        requireNonNullElse(position, START_KEY),
+        END_KEY,
+        BLOCKS_PER_SCAN_PAGE * root.getLimits().blockBytes());
+  }
+
+  @Override
+  protected boolean processPage(TreeReader.RowPage page) {
+    long clockMillis = root.getClockMillis();
+    for (Row row : page.rows()) {
+      if (row.getEntry().getExpiryMs() <= clockMillis) {
+        loadedRows.remove(row.getKey());
+        replaceRow(row.getKey(), row.getEntry(), null);
+      }
+    }
+    return true;
   }
 }

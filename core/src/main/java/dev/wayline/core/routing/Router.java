@@ -92,7 +92,8 @@ public final class Router implements CommandSender {
     this.firstViewDeadlineMillis = loop.getMonotonicMillis() + FIRST_VIEW_TIMEOUT_MILLIS;
     this.scheduler = new CallScheduler(loop, storage.counters());
     this.directory = new QueueDirectory(loop, format, this);
-    this.host = new RootHost(storage, format, machines.apply(this, directory), this::routeCall);
+    this.host =
+        new RootHost(storage, format, this, machines.apply(this, directory), this::routeCall);
     this.storeAdmission =
         new StoreAdmission(storage, host, call -> passCall(call, host::submitCall));
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * exactly once. It tracks whether the command may have been applied, so that no failure claims
  * otherwise.
  */
-public final class Call {
+public final class Call implements CallView {
   /** Lets an owner's more precise answer arrive before the forwarding server's own timeout. */
   private static final long HOP_MARGIN_MILLIS = 20;
 
@@ -41,7 +41,8 @@ public final class Call {
   private boolean isWaitEnded;
   private boolean isWaitCancelled;
   private boolean isAbandoned;
-  private boolean isNewerThanWrites;
+
+  private boolean isAnswered;
   private boolean isFinished;
   private int holdCount;
   private @Nullable Reply heldReply;
@@ -109,6 +110,7 @@ public final class Call {
     return copy;
   }
 
+  @Override
   public Command getCommand() {
     return command;
   }
@@ -129,25 +131,22 @@ public final class Call {
     return Priorities.getPriority(command);
   }
 
-  /** Returns whether a server has repeated this call, after it may have been applied. */
+  @Override
   public boolean isRepeated() {
     return isAmbiguous;
   }
 
-  /** Returns whether no client or server has repeated the request. A proxy may have copied it. */
+  @Override
   public boolean isOnlyAttempt() {
     return command.getRequest().getFirstAttempt() && !isAmbiguous;
   }
 
   /**
-   * Notes whether the lease's writes all precede this request, so that none is an attempt of it.
+   * Returns whether a second application is refused, or harmless, even without a record.
+   *
+   * @param isNewerThanWrites whether the lease's writes all precede this request
    */
-  public void setNewerThanWrites(boolean isNewerThanWrites) {
-    this.isNewerThanWrites = isNewerThanWrites;
-  }
-
-  /** Returns whether a second application is refused, or harmless, even without a record. */
-  boolean isSelfOrdering() {
+  boolean isSelfOrdering(boolean isNewerThanWrites) {
     Command.WriteState write = command.getWriteState();
     // Version 0 recurs after a delete. The lease's later writes can match it only with a
     // max_version, and every write exceeds one of 0 for ever.
@@ -160,15 +159,18 @@ public final class Call {
     return command.hasStageState() || (command.hasWriteState() && !canRecur);
   }
 
-  /** Returns the time from the arrival until {@code monotonicMillis}, rounded down. */
+  @Override
   public int getMillisUntil(long monotonicMillis) {
     // Both times are truncated, so their difference can be up to 1 ms too large.
     return Math.clamp(monotonicMillis - arrivalMillis - 1, 0, Integer.MAX_VALUE);
   }
 
-  /** Returns whether the command may still be applied. A timer can be late after a pause. */
+  @Override
   public boolean isLive() {
-    return !isFinished && !isAbandoned && loop.getMonotonicMillis() < getDeadlineMillis();
+    return !isFinished
+        && !isAnswered
+        && !isAbandoned
+        && loop.getMonotonicMillis() < getDeadlineMillis();
   }
 
   public void startDeadlineTimer() {
@@ -183,6 +185,7 @@ public final class Call {
     }
   }
 
+  @Override
   public long getRemainingWaitMillis() {
     long waitEndMillis = arrivalMillis + command.getWaitMs();
     return isWaitEnded || isWaitCancelled
@@ -245,6 +248,7 @@ public final class Call {
     }
   }
 
+  @Override
   public boolean isWaitCancelled() {
     return isWaitCancelled;
   }
@@ -318,9 +322,17 @@ public final class Call {
 
   /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */
   public void sendFailure(FailureCode code, String predicate) {
-    sendFailure(
-        Failures.create(
-            code, "The request for " + describeSubject() + " " + predicate + "; retry"));
+    sendFailure(createFailure(code, predicate));
+  }
+
+  Failure createFailure(FailureCode code, String predicate) {
+    return Failures.create(
+        code, "The request for " + describeSubject() + " " + predicate + "; retry");
+  }
+
+  /** Notes that a reply is in the buffer of {@link Effects}. */
+  void markAnswered() {
+    isAnswered = true;
   }
 
   /** Ends the call without a confirmed result. */
@@ -330,6 +342,7 @@ public final class Call {
         Reply.newBuilder().setFailure(isUnknown ? Outcomes.toUnknown(failure) : failure).build());
   }
 
+  @Override
   public String describeSubject() {
     if (!command.getKey().isEmpty()) {
       return "key \"" + command.getKey() + '"';

@@ -3,12 +3,11 @@ package dev.wayline.core.runtime;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import java.util.function.Consumer;
 
 /** Sends commands from one loop to the owners of their roots. */
-public interface CommandSender {
+public interface CommandSender extends Topology {
   /**
    * Sends {@code command}, whose times count from {@code arrivalMillis}. The callback runs once, on
    * this loop, and never before this method has returned.
@@ -31,16 +30,4 @@ public interface CommandSender {
    * changing leaves at most one open command for each root.
    */
   void requestLoad(RootId root);
-
-  RootId getKeyRoot(String key);
-
-  RootId getPartitionRoot(PartitionRef partition);
-
-  /** Returns the empty string while no server owns roots. */
-  String getOwnerAddress(RootId root);
-
-  int getServerCount();
-
-  /** Returns the number of loops of all servers that own roots. */
-  int getLoopCount();
 }

@@ -9,10 +9,8 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.table.RequestRecords;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +23,16 @@ public final class Deduplicator {
   private final Storage storage;
   private final RequestRecords records;
   private final RootClock clock;
-  private final BiConsumer<Call, Reply> confirmReply;
+  private final Effects effects;
 
-  Deduplicator(
-      Storage storage,
-      RequestRecords records,
-      RootClock clock,
-      BiConsumer<Call, Reply> confirmReply) {
+  Deduplicator(Storage storage, RequestRecords records, RootClock clock, Effects effects) {
     this.storage = storage;
     this.records = records;
     this.clock = clock;
-    this.confirmReply = confirmReply;
+    this.effects = effects;
   }
 
-  public boolean hasRecord(Call call) {
+  public boolean hasRecord(CallView call) {
     return findOutcome(call.getCommand()) != null;
   }
 
@@ -53,8 +47,8 @@ public final class Deduplicator {
   }
 
   /** Returns whether {@link #applyOnce} would now run its rule. After false, it runs none. */
-  public boolean isNew(Call call) {
-    return call.isLive() && !hasRecord(call) && findTimeFailure(call) == null;
+  public boolean isNew(CallView call) {
+    return call.isLive() && !hasRecord(call) && findTimeFailure((Call) call, false) == null;
   }
 
   /**
@@ -63,7 +57,13 @@ public final class Deduplicator {
    *
    * @return null if the call needs no reply from the caller
    */
-  public @Nullable Outcome applyOnce(Call call, Supplier<Outcome> rule) {
+  public @Nullable Outcome applyOnce(CallView call, Supplier<Outcome> rule) {
+    return applyOnce(call, /* isNewerThanWrites= */ false, rule);
+  }
+
+  /** {@code isNewerThanWrites} says that no write of the key's lease is an attempt of this one. */
+  public @Nullable Outcome applyOnce(
+      CallView call, boolean isNewerThanWrites, Supplier<Outcome> rule) {
     if (!call.isLive()) {
       return null;
     }
@@ -72,14 +72,14 @@ public final class Deduplicator {
     if (recorded != null) {
       return replayOutcome(call, recorded);
     }
-    Failure failure = findTimeFailure(call);
+    Failure failure = findTimeFailure((Call) call, isNewerThanWrites);
     if (failure != null) {
-      call.sendFailure(failure);
+      effects.sendFailure(call, failure);
       return null;
     }
     Outcome outcome = rule.get();
     if (Outcomes.isRefusal(outcome) && records.isBelowHorizon(request)) {
-      call.sendFailure(createLateFailure());
+      effects.sendFailure(call, createLateFailure());
       return null;
     }
     // A refusal is recorded too, since a proxy can have copied even a first attempt.
@@ -132,7 +132,7 @@ public final class Deduplicator {
     return isStep && RequestRecords.CONFLICT.equals(recorded) ? null : recorded;
   }
 
-  private @Nullable Outcome replayOutcome(Call call, Outcome stored) {
+  private @Nullable Outcome replayOutcome(CallView call, Outcome stored) {
     Command command = call.getCommand();
     Outcome recorded =
         Format1Records.upgradeOutcome(
@@ -144,21 +144,23 @@ public final class Deduplicator {
           "The request_id was used for a different request on "
               + call.describeSubject()
               + "; use a new one";
-      confirmReply.accept(
+      effects.confirmReply(
           call, Outcomes.createFailureReply(FailureCode.REQUEST_ID_CONFLICT, message));
       return null;
     }
     return recorded;
   }
 
-  private @Nullable Failure findTimeFailure(Call call) {
+  private @Nullable Failure findTimeFailure(Call call, boolean isNewerThanWrites) {
     RequestKey request = call.getCommand().getRequest();
     // The verdict stays, because the clock can pass the limit between isNew and applyOnce.
     call.hasFutureId |= hasFutureTime(request);
     if (call.hasFutureId) {
       return createTimeFailure(FailureCode.UNAVAILABLE, "is ahead of the cluster time");
     }
-    return records.isBelowHorizon(request) && !call.isSelfOrdering() ? createLateFailure() : null;
+    return records.isBelowHorizon(request) && !call.isSelfOrdering(isNewerThanWrites)
+        ? createLateFailure()
+        : null;
   }
 
   private boolean hasFutureTime(RequestKey request) {

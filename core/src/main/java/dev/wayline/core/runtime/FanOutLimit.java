@@ -13,6 +13,10 @@ import dev.wayline.core.proto.FollowUps;
 public final class FanOutLimit {
   private FanOutLimit() {}
 
+  public static boolean tryAdmitFollowUps(RootView root, ByteString followUps) {
+    return tryAdmitFollowUps(root.getStorage(), followUps);
+  }
+
   /** {@code followUps} is a serialized {@link FollowUps}. */
   public static boolean tryAdmitFollowUps(Storage storage, ByteString followUps) {
     StateMemory memory = storage.stateMemory();

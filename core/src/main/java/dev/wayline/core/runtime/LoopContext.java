@@ -8,6 +8,7 @@ import dev.wayline.core.table.BlockCache;
 record LoopContext(
     Storage storage,
     Format format,
+    CommandSender sender,
     ServiceClock serviceClock,
     KnownVersions knownVersions,
     EvictedDeadlines evictedDeadlines,

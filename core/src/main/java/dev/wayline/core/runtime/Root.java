@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.memory.StateMemory;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Nothing computed from it may leave the server except through {@link #confirmReply} or {@link
  * #afterCommit}.
  */
-public final class Root {
+public final class Root implements RootView, Effects.Host {
   /** The longest delay of {@link #expectRelease}, beyond the time for which the key is held. */
   public static final long MAX_LINGER_MILLIS = 10;
 
@@ -50,6 +49,8 @@ public final class Root {
   private final LoopContext context;
   private final Writer writer;
   private final TaskScope scope;
+  private final Effects effects;
+  private final JobRegistry jobs;
   private final RootContent content;
   private final RootClock clock;
   private final FailoverGraceCutoff failoverGraceCutoff;
@@ -93,6 +94,8 @@ public final class Root {
     this.context = context;
     this.writer = writer;
     scope = new TaskScope(storage.loop(), writer::recoverFromException);
+    effects = new Effects(this, scope, context.sender());
+    jobs = new JobRegistry(effects, context.cleanupLimiter(), null);
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
     content.getRecords().raiseHorizon(context.format().getRequestHorizonMs());
     clock = new RootClock(storage, context.serviceClock(), version);
@@ -107,7 +110,7 @@ public final class Root {
             content.getTable().getExpiries(),
             this::requestCommit,
             this::expireRow);
-    deduplicator = new Deduplicator(storage, content.getRecords(), clock, this::confirmReply);
+    deduplicator = new Deduplicator(storage, content.getRecords(), clock, effects);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
     timeFloor =
@@ -115,14 +118,17 @@ public final class Root {
             getFormat(), ClockChecks.estimateWallMillis(storage.readClocks()));
   }
 
+  @Override
   public RootId getId() {
     return content.getId();
   }
 
+  @Override
   public Storage getStorage() {
     return context.storage();
   }
 
+  @Override
   public Format getFormat() {
     return context.format();
   }
@@ -135,6 +141,7 @@ public final class Root {
     return scope;
   }
 
+  @Override
   public Table getTable() {
     return content.getTable();
   }
@@ -143,6 +150,7 @@ public final class Root {
     return content.getStager();
   }
 
+  @Override
   public MemoryAccount getMemory() {
     return content.getMemory();
   }
@@ -151,24 +159,33 @@ public final class Root {
     return context.cleanupLimiter();
   }
 
-  /**
-   * Runs {@code nextStep} after the next commit, at the pace for removing {@code rowCount} rows.
-   */
-  public void continueCleanup(int rowCount, Runnable nextStep) {
-    Runnable resume = Join.afterTwoCalls(nextStep);
-    afterCommit(resume);
-    scope.scheduleTask(getCleanupLimiter().allocateDelayMillis(rowCount), resume);
+  @Override
+  public Effects getEffects() {
+    return effects;
   }
 
+  @Override
+  public JobRegistry getJobs() {
+    return jobs;
+  }
+
+  @Override
+  public Topology getTopology() {
+    return context.sender();
+  }
+
+  @Override
   public Deduplicator getDeduplicator() {
     return deduplicator;
   }
 
+  @Override
   public long getClockMillis() {
     return clock.getMillis();
   }
 
   /** Returns a number above all tokens, versions and sequences from before the last recovery. */
+  @Override
   public long getNumberFloor() {
     return NumberFloors.getRecoveryFloor(getFormat());
   }
@@ -177,11 +194,13 @@ public final class Root {
    * Returns the floor of new tokens and sequence numbers, which follows the time of the load. The
    * loaded version may lack later numbers that the store has lost.
    */
+  @Override
   public long getTimeFloor() {
     return timeFloor;
   }
 
   /** Returns a random number for this load's deliveries, or 0 below feature level 4. */
+  @Override
   public long getDeliveryNonce() {
     if (deliveryNonce == 0 && getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
       deliveryNonce = getLoop().getRandom().nextLong();
@@ -190,21 +209,25 @@ public final class Root {
   }
 
   /** Returns whether a CAS has succeeded since the load. */
+  @Override
   public boolean isConfirmed() {
     return isConfirmed;
   }
 
   /** Returns a number that is higher for each later load that gets confirmed, on any server. */
+  @Override
   public long getTerm() {
     return term;
   }
 
   /** Sends {@code reply} once a CAS has proved the content from which it was computed. */
+  @Override
   public void confirmReply(Call call, Reply reply) {
     confirmReply(call, () -> call.sendReply(reply));
   }
 
   /** As {@link #confirmReply(Call, Reply)}, for a reply that needs further reads. */
+  @Override
   public void confirmReply(Call call, Runnable finishCall) {
     call.clearWaitListener();
     call.markInFlight();
@@ -214,6 +237,7 @@ public final class Root {
   }
 
   /** Makes a committed call that needs another commit survive a reload or a change of owner. */
+  @Override
   public void reopenCall(Call call) {
     call.markReturned(/* mayBeApplied= */ true);
     if (call.isLive()) {
@@ -222,6 +246,7 @@ public final class Root {
   }
 
   /** Sends a {@code reply} that may be stale, once the content of its root is durable. */
+  @Override
   public void sendStaleReply(Call call, Reply reply) {
     if (getTable().getChangeCount() == confirmedChangeCount) {
       call.sendReply(reply);
@@ -231,12 +256,14 @@ public final class Root {
   }
 
   /** Commits the present content, and then runs {@code action}. */
+  @Override
   public void afterCommit(Runnable action) {
     waiters.actions.add(action);
     requestCommit();
   }
 
   /** Without this call or a reply, a change waits for a write that happens anyway. */
+  @Override
   public void requestCommit() {
     if (!scope.isClosed()) {
       writer.requestCommit();
@@ -244,6 +271,7 @@ public final class Root {
   }
 
   /** Makes sure that {@code call} does not start its wait on a stale version. */
+  @Override
   public void checkFreshness(Call call) {
     if (!isConfirmed
         || (call.getCommand().hasAwaitRelease() && call.isRepeated())
@@ -255,11 +283,13 @@ public final class Root {
   /**
    * Delays the commit after the next one briefly, so that it can include a release of {@code key}.
    */
+  @Override
   public void expectRelease(String key) {
     waiters.expectedReleaseKey = key;
   }
 
   /** Stores a lease under a new revision, and returns the monotonic time at which it ends. */
+  @Override
   public long putNewRevision(RowKey key, Entry entry) {
     getTable()
         .putResident(key, entry.toBuilder().setRevision(getLoop().getRandom().nextLong()).build());
@@ -267,6 +297,7 @@ public final class Root {
   }
 
   /** Reads a payload. The callbacks run even if the root has been closed. */
+  @Override
   public void readPayload(
       Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
     Consumer<Failure> onReadFailure =
@@ -319,6 +350,7 @@ public final class Root {
     return machine;
   }
 
+  @Override
   public Compactor getCompactor() {
     return compactor;
   }
@@ -328,12 +360,14 @@ public final class Root {
       scope.runTask(
           () -> {
             expiryTimer.expireDueRows();
+            scope.runDeferredActions();
             machine.applyCall(call);
           });
     }
   }
 
   Commit buildCommit() {
+    scope.runDeferredActions();
     machine.prepareCommit();
     RootContent.NextVersion next = content.buildNextVersion(getClockMillis());
     clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
@@ -394,6 +428,7 @@ public final class Root {
       return true;
     }
     return (getTable().getExpiries().isEmpty() || (isKey && memory.isExhausted()))
+        && !jobs.hasRunningJobs()
         && !machine.hasBackgroundWork();
   }
 

@@ -58,7 +58,11 @@ public final class RootHost {
 
   /** Creates a host that passes the calls of a root that it has given up to {@code rerouter}. */
   public RootHost(
-      Storage storage, Format format, MachineFactory machines, Consumer<Call> rerouter) {
+      Storage storage,
+      Format format,
+      CommandSender sender,
+      MachineFactory machines,
+      Consumer<Call> rerouter) {
     this.storage = storage;
 
     this.machines = machines;
@@ -68,6 +72,7 @@ public final class RootHost {
         new LoopContext(
             storage,
             format,
+            sender,
             new ServiceClock(
                 storage.loop(), storage.stalls(), new VersionPoller(storage, caches)::countTick),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),

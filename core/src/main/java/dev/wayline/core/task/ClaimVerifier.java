@@ -6,8 +6,8 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -29,16 +29,18 @@ final class ClaimVerifier {
   /** A claim can be withdrawn, and the notice be lost, so its verification does not last. */
   private static final long VALIDITY_MILLIS = 5000;
 
-  private final Root root;
-  private final CommandSender sender;
+  private final RootView root;
+  private final Effects effects;
+
   private final Consumer<KeyRow> onUnclaimed;
 
   /** The token of each lease that was verified recently, or is being verified. */
   private final Map<RowKey, Long> tokens = new HashMap<>(0);
 
-  ClaimVerifier(Root root, CommandSender sender, Consumer<KeyRow> onUnclaimed) {
+  ClaimVerifier(RootView root, Consumer<KeyRow> onUnclaimed) {
     this.root = root;
-    this.sender = sender;
+    this.effects = root.getEffects();
+
     this.onUnclaimed = onUnclaimed;
   }
 
@@ -65,8 +67,7 @@ final class ClaimVerifier {
   }
 
   private void scheduleQuery(RowKey rowKey, long token) {
-    root.getScope()
-        .scheduleTask(DELAY_MILLIS, () -> runIfHeld(rowKey, token, this::queryPartition));
+    effects.scheduleTask(DELAY_MILLIS, () -> runIfHeld(rowKey, token, this::queryPartition));
   }
 
   /** Asks now whether the task lease of {@code key} was claimed. If not, it never will be. */
@@ -77,10 +78,8 @@ final class ClaimVerifier {
                 Holder.newBuilder().setToken(key.getToken()).setTask(key.getLease().getTask()))
             .setKey(key.getName())
             .setClaim(key.getLease().getClaim());
-    sender.sendCommand(
-        getPartitionRoot(key),
-        Command.newBuilder().setVerifyClaim(query),
-        root.getScope().guardCallback(callback));
+    effects.sendCommand(
+        getPartitionRoot(key), Command.newBuilder().setVerifyClaim(query), callback);
   }
 
   private void queryPartition(KeyRow row) {
@@ -93,8 +92,7 @@ final class ClaimVerifier {
           } else if (reply.getToken() == 0) {
             runIfHeld(row.getRowKey(), token, onUnclaimed);
           } else {
-            root.getScope()
-                .scheduleTask(VALIDITY_MILLIS, () -> tokens.remove(row.getRowKey(), token));
+            effects.scheduleTask(VALIDITY_MILLIS, () -> tokens.remove(row.getRowKey(), token));
           }
         });
   }

@@ -31,6 +31,7 @@ public final class KeyClient {
   private static final int ACQUIRE_TIMEOUT_MILLIS = 4000;
 
   private final Root root;
+
   private final CommandSender sender;
   private final TaskKeys localKeys;
   private final NameLog nameLog;
@@ -48,6 +49,7 @@ public final class KeyClient {
 
   public KeyClient(Root root, CommandSender sender, TaskKeys localKeys, NameLog nameLog) {
     this.root = root;
+
     this.sender = sender;
     this.localKeys = localKeys;
     this.nameLog = nameLog;
@@ -141,7 +143,7 @@ public final class KeyClient {
 
   /** Sends a command to a key's owner. The callback runs even if the root has been closed. */
   public void queryKey(String name, Command.Builder command, Consumer<KeyReply> callback) {
-    long sentMillis = root.getLoop().getMonotonicMillis();
+    long sentMillis = root.getMonotonicMillis();
     sender.sendCommand(
         sender.getKeyRoot(name),
         command.setKey(name),

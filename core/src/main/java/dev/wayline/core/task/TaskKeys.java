@@ -18,11 +18,10 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskResult;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
-import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.TaskRules.KeyAnswer;
 import java.util.function.Consumer;
@@ -30,7 +29,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one root: their clients' commands, and their side of the task protocol. */
-public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListener {
+public final class TaskKeys implements KeyMachine.TaskLeaseListener {
   private static final long PROBE_COMMIT_DELAY_MILLIS = 3_000;
 
   /** Two owners of a partition probe all its tasks after each lost CAS. */
@@ -39,7 +38,8 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
   /** Counts from the first probe that no probe commit has followed. */
   private static final long MAX_PROBE_COMMIT_DELAY_MILLIS = 30_000;
 
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyMachine keys;
   private final KeyWriter writer;
   private final TaskResults results;
@@ -49,31 +49,33 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
 
   /** Creates keys that give the results of this root's own tasks to {@code localPartitions}. */
   public TaskKeys(
-      Root root,
-      CommandSender sender,
-      KeyWriter writer,
-      Consumer<Command.ApplyTaskResult> localPartitions) {
+      RootView root, KeyWriter writer, Consumer<Command.ApplyTaskResult> localPartitions) {
+
     this.root = root;
+    this.effects = root.getEffects();
     this.writer = writer;
     keys = new KeyMachine(root, writer, this);
-    results = new TaskResults(root, sender, localPartitions);
-    verifier = new ClaimVerifier(root, sender, this::cancelLease);
+    results = new TaskResults(root, localPartitions);
+    verifier = new ClaimVerifier(root, this::cancelLease);
     results.resendAll();
     if (!root.getId().isSingleKey()) {
       verifier.verifyLeases(_ -> true);
     }
   }
 
-  @Override
-  public void applyCall(Call call) {
+  public void applyCall(CallView call) {
     String name = call.getCommand().getKey();
     RootId id = root.getId();
     Digest digest = id.isSingleKey() ? new Digest(id.high(), id.low()) : Digests.hashText(name);
     KeyRow.loadRow(
-        root, KeyRow.toRowKey(digest), name, key -> applyCall(key, call), call::sendFailure);
+        root,
+        KeyRow.toRowKey(digest),
+        name,
+        key -> applyCall(key, call),
+        effects.createFailureHandler(call));
   }
 
-  private void applyCall(KeyRow key, Call call) {
+  private void applyCall(KeyRow key, CallView call) {
     if (!call.isLive()) {
       return;
     }
@@ -91,14 +93,14 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
         if (KeyRules.isHolder(key.getState(), command.getAbandonTask(), true)) {
           cancelLease(key);
         }
-        root.confirmReply(call, Reply.getDefaultInstance());
+        effects.confirmReply(call, Reply.getDefaultInstance());
       }
       case ASSIGN_TASK -> {
         Command.AssignTask assign = command.getAssignTask();
         if (KeyRules.isHolder(key.getState(), assign.getHolder(), true)) {
           key.putEntry(TaskRules.assignOwner(key.getEntry(), assign.getOwner()));
         }
-        call.sendReply(Reply.getDefaultInstance());
+        effects.sendReply(call, Reply.getDefaultInstance());
       }
       case REVOKE -> revokeLease(key, call);
       case AWAIT_RELEASE -> {
@@ -106,8 +108,8 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
         if (key.getState().getLease().hasTask() && call.getCommand().getWaitMs() == 0) {
           // The verification reveals a stale lease. A commit for each check would keep a second
           // owner of this root from ending an unclaimed one.
-          root.checkFreshness(call);
-          call.sendReply(Outcomes.KEY_HELD);
+          effects.checkFreshness(call);
+          effects.sendReply(call, Outcomes.KEY_HELD);
         } else {
           keys.awaitTurn(key, call);
         }
@@ -116,50 +118,44 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     }
   }
 
-  @Override
-  public void expireRow(RowKey rowKey, Entry entry) {
+  public void expireRow(RowKey rowKey) {
     keys.expireLease(requireNonNull(KeyRow.findResident(root, rowKey)));
   }
 
-  @Override
   public void prepareCommit() {
     keys.prepareCommit();
   }
 
-  @Override
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
     verifier.verifyLeases(hasMoved);
   }
 
-  @Override
   public boolean hasBackgroundWork() {
     return !results.isEmpty() || keys.hasBackgroundWork() || probeCommit != null;
   }
 
   /** A stale copy hides a result, which nothing else may load until the lease's deadline. */
   private void scheduleProbeCommit() {
-    long nowMillis = root.getLoop().getMonotonicMillis();
+    long nowMillis = root.getMonotonicMillis();
     if (probeCommit == null) {
       probeCommitDeadlineMillis = nowMillis + MAX_PROBE_COMMIT_DELAY_MILLIS;
     } else {
       // Frequent probes show a second owner that membership may not know yet.
       probeCommit.cancel();
     }
-    boolean isViewSplit = root.getStorage().stalls().getConflicts().isViewSplit(nowMillis);
+    boolean isViewSplit = root.isViewSplit();
     long delayMillis = isViewSplit ? SPLIT_PROBE_COMMIT_DELAY_MILLIS : PROBE_COMMIT_DELAY_MILLIS;
     probeCommit =
-        root.getScope()
-            .scheduleTask(
-                Math.clamp(probeCommitDeadlineMillis - nowMillis, 0, delayMillis),
-                this::runProbeCommit);
+        effects.scheduleTask(
+            Math.clamp(probeCommitDeadlineMillis - nowMillis, 0, delayMillis),
+            this::runProbeCommit);
   }
 
   private void runProbeCommit() {
     probeCommit = null;
-    root.requestCommit();
+    effects.requestCommit();
   }
 
-  @Override
   public void addStatus(ServerStatus.Builder status) {
     keys.addStatus(status);
   }
@@ -216,7 +212,7 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
   }
 
   /** The partition of a task first gives up a prefetched lease, or it would deliver it as valid. */
-  private void revokeLease(KeyRow key, Call call) {
+  private void revokeLease(KeyRow key, CallView call) {
     KeyState state = key.getState();
     if (!KeyRules.isHolder(state, call.getCommand().getRevoke(), false)
         || !state.getLease().hasTask()
@@ -228,19 +224,19 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
         state,
         reply -> {
           if (reply.hasFailure()) {
-            call.sendFailure(reply.getFailure());
+            effects.sendFailure(call, reply.getFailure());
           } else {
             KeyRow.loadRow(
                 root,
                 key.getRowKey(),
                 state.getName(),
                 row -> keys.applyCall(row, call),
-                call::sendFailure);
+                effects.createFailureHandler(call));
           }
         });
   }
 
-  private void checkTask(KeyRow key, Call call, Holder holder) {
+  private void checkTask(KeyRow key, CallView call, Holder holder) {
     Entry result = results.findResult(key.getRowKey(), holder.getTask());
     KeyAnswer answer = TaskRules.answerCheck(key.getState(), result.getTaskResult(), holder);
     if (call.getCommand().getRenewsIfDue() && KeyRules.isHolder(key.getState(), holder, false)) {
@@ -251,19 +247,20 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
       int remainingMillis =
           (int) Math.max(0, key.getEntry().getDeadlineMs() - root.getClockMillis());
       scheduleProbeCommit();
-      call.sendReply(
+      effects.sendReply(
+          call,
           Reply.newBuilder().setToken(holder.getToken()).setValidForMs(remainingMillis).build());
     } else {
       confirmAnswer(key, call, answer, result);
     }
   }
 
-  private void confirmAnswer(KeyRow key, Call call, KeyAnswer answer, Entry result) {
+  private void confirmAnswer(KeyRow key, CallView call, KeyAnswer answer, Entry result) {
     switch (answer) {
       case GRANT, LEASE -> confirmLease(key, call);
       case RESULT -> results.confirmWithResult(result, call);
       case NONE ->
-          root.confirmReply(
+          effects.confirmReply(
               call,
               call.getCommand().hasAcquireTask()
                   ? describeRefusal(key)
@@ -271,7 +268,7 @@ public final class TaskKeys implements StateMachine, KeyMachine.TaskLeaseListene
     }
   }
 
-  private void confirmLease(KeyRow key, Call call) {
+  private void confirmLease(KeyRow key, CallView call) {
     Command command = call.getCommand();
     if (command.hasAcquireTask() && !command.getAcquireTask().getHasNameLog()) {
       writer.indexName(key, call);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.async.Backoff;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
@@ -16,10 +15,10 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.proto.TaskResult;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.FanOutLimit;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -35,14 +34,16 @@ public final class TaskResults {
   /** A smaller result can wait for the key's next write to be removed. */
   private static final int PROMPT_REMOVAL_BYTES = 32 << 10;
 
-  private final Root root;
-  private final CommandSender sender;
+  private final RootView root;
+  private final Effects effects;
+
   private final Consumer<Command.ApplyTaskResult> localPartitions;
   private int pendingCount;
 
-  TaskResults(Root root, CommandSender sender, Consumer<Command.ApplyTaskResult> localPartitions) {
+  TaskResults(RootView root, Consumer<Command.ApplyTaskResult> localPartitions) {
     this.root = root;
-    this.sender = sender;
+    this.effects = root.getEffects();
+
     this.localPartitions = localPartitions;
   }
 
@@ -59,7 +60,7 @@ public final class TaskResults {
   void resendAll() {
     for (Row row : root.getTable().listResident(RowKind.TASK_RESULT.toKey())) {
       pendingCount++;
-      taskResult(row.getKey(), row.getEntry().getTaskResult(), /* requestHash= */ 0, 0);
+      sendResult(row.getKey(), row.getEntry().getTaskResult(), /* requestHash= */ 0, 0);
     }
   }
 
@@ -83,14 +84,14 @@ public final class TaskResults {
 
   void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {
     boolean recordsExpiry =
-        command == null && root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5);
+        command == null && root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_5);
     Command.ApplyTaskResult taskResult =
         TaskRules.createResult(key, recordsExpiry ? TaskRules.EXPIRY_COMMAND : command);
     TaskResult result = taskResult.getResult();
     if (getPartitionRoot(result).equals(root.getId())
-        && FanOutLimit.tryAdmitFollowUps(root.getStorage(), taskResult.getFollowUps())) {
-      root.getStorage().counters().incrementCounter(Counter.SAME_ROOT_TASKS);
-      localPartitions.accept(taskResult);
+        && FanOutLimit.tryAdmitFollowUps(root, taskResult.getFollowUps())) {
+      root.getCounters().incrementCounter(Counter.SAME_ROOT_TASKS);
+      effects.sendLocalMessage(() -> localPartitions.accept(taskResult));
       return;
     }
     Entry existing = findResult(keyRow, result.getTask());
@@ -108,19 +109,20 @@ public final class TaskResults {
           command != null && command.hasComplete()
               ? TaskRules.hashRequest(command.getRequest())
               : 0;
-      root.afterCommit(() -> taskResult(rowKey, result, requestHash, 0));
+      effects.afterCommit(() -> sendResult(rowKey, result, requestHash, 0));
     }
   }
 
-  void confirmWithResult(Entry result, Call call) {
-    root.confirmReply(
+  void confirmWithResult(Entry result, CallView call) {
+    effects.confirmReply(
         call,
         () ->
             readResult(
                 result,
                 taskResult ->
-                    call.sendReply(Reply.newBuilder().setApplyTaskResult(taskResult).build()),
-                call::sendFailure));
+                    effects.sendReply(
+                        call, Reply.newBuilder().setApplyTaskResult(taskResult).build()),
+                effects.createFailureHandler(call)));
   }
 
   private void readResult(
@@ -129,37 +131,33 @@ public final class TaskResults {
       Consumer<Failure> onFailure) {
     Command.ApplyTaskResult.Builder taskResult =
         Command.ApplyTaskResult.newBuilder().setResult(entry.getTaskResult());
-    root.readPayload(
+    effects.readPayload(
         entry.getPayload(),
         followUps -> onResult.accept(taskResult.setFollowUps(followUps)),
         onFailure);
   }
 
-  private void taskResult(RowKey rowKey, TaskResult result, long requestHash, int failureCount) {
+  private void sendResult(RowKey rowKey, TaskResult result, long requestHash, int failureCount) {
     Entry entry = findUnchanged(rowKey, result);
     if (entry == null) {
       return;
     }
     Runnable retry =
         () ->
-            Backoff.scheduleRetry(
-                root.getLoop(),
-                failureCount + 4,
-                () -> taskResult(rowKey, result, requestHash, failureCount + 1));
+            effects.scheduleRetry(
+                failureCount + 4, () -> sendResult(rowKey, result, requestHash, failureCount + 1));
     Consumer<Reply> onReply =
-        root.getScope()
-            .guardCallback(
-                reply -> {
-                  if (reply.hasFailure()) {
-                    retry.run();
-                  } else {
-                    removeResult(rowKey, result);
-                  }
-                });
+        reply -> {
+          if (reply.hasFailure()) {
+            retry.run();
+          } else {
+            removeResult(rowKey, result);
+          }
+        };
     readResult(
         entry,
         taskResult ->
-            sender.sendCommand(
+            effects.sendCommand(
                 getPartitionRoot(result),
                 Command.newBuilder().setApplyTaskResult(taskResult.setRequestHash(requestHash)),
                 onReply),
@@ -172,13 +170,13 @@ public final class TaskResults {
       root.getTable().removeResident(rowKey);
       pendingCount--;
       if (entry.getPayload().getData().size() >= PROMPT_REMOVAL_BYTES) {
-        root.requestCommit();
+        effects.requestCommit();
       }
     }
   }
 
   private @Nullable Entry findUnchanged(RowKey rowKey, TaskResult result) {
-    Entry entry = root.getScope().isClosed() ? null : root.getTable().getResident(rowKey);
+    Entry entry = root.getTable().getResident(rowKey);
     return entry != null && entry.getTaskResult().equals(result) ? entry : null;
   }
 

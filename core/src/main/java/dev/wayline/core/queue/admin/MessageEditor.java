@@ -17,9 +17,10 @@ import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.queue.storage.BatchDeletions;
 import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +39,8 @@ public final class MessageEditor {
   private static final long CLAIM_WAIT_MILLIS = 20;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final DeliveryScheduler scheduler;
   private final Claimer claimer;
   private final Outbox outbox;
@@ -52,6 +54,7 @@ public final class MessageEditor {
       Partition partition, ConsumerQueue consumers, Outbox outbox, IntSupplier moveIndexLimit) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.scheduler = consumers.scheduler;
     this.claimer = consumers.claimer;
     this.outbox = outbox;
@@ -62,13 +65,14 @@ public final class MessageEditor {
     return edits.isEmpty();
   }
 
-  public void editMessages(Call call, Command.SelectMessages selection) {
+  public void editMessages(CallView call, Command.SelectMessages selection) {
     RequestKey request = call.getCommand().getRequest();
     EditKey key = new EditKey(request.getHigh(), request.getFingerprint());
     if (!root.getDeduplicator().isNew(call)) {
       applyOnce(call, List::of);
     } else if (edits.size() >= MAX_EDIT_COUNT && !edits.containsKey(key)) {
-      call.sendFailure(
+      effects.sendFailure(
+          call,
           FailureCode.OVERLOADED,
           "exceeds the limit of " + MAX_EDIT_COUNT + " concurrent calls with message_ids");
     } else {
@@ -79,7 +83,7 @@ public final class MessageEditor {
   /**
    * As after a purge, the caller may look for a message in other partitions once it has arrived.
    */
-  private void applyOnce(Call call, Supplier<List<MessageId>> edit) {
+  private void applyOnce(CallView call, Supplier<List<MessageId>> edit) {
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(
@@ -90,11 +94,11 @@ public final class MessageEditor {
                         .setPartitionIndexLimit(moveIndexLimit.getAsInt())
                         .build());
     if (outcome != null) {
-      root.requestCommit();
+      effects.requestCommit();
       outbox.awaitMoves(
           partition.getReference().getHigh(),
           call::isLive,
-          () -> root.confirmReply(call, Outcomes.createReply(outcome)));
+          () -> effects.confirmReply(call, Outcomes.createReply(outcome)));
     }
   }
 
@@ -103,7 +107,7 @@ public final class MessageEditor {
     private final EditKey key;
     private final MessageFinder finder;
     private final GroupEvent deletionEvent;
-    private final List<Call> calls = new ArrayList<>(1);
+    private final List<CallView> calls = new ArrayList<>(1);
     private Cancellable retentionTimer = Cancellable.NONE;
 
     Edit(EditKey key, Command.SelectMessages selection) {
@@ -112,7 +116,7 @@ public final class MessageEditor {
       finder = new MessageFinder(partition, scheduler, selection, this);
     }
 
-    void addCall(Call call) {
+    void addCall(CallView call) {
       retentionTimer.cancel();
       calls.add(call);
       // The finder runs for as long as the list is not empty.
@@ -125,14 +129,14 @@ public final class MessageEditor {
     public boolean tryContinue() {
       calls.removeIf(call -> !call.isLive());
       if (calls.isEmpty()) {
-        retentionTimer = partition.scope.scheduleTask(RETENTION_MILLIS, this::close);
+        retentionTimer = effects.scheduleTask(RETENTION_MILLIS, this::close);
       }
       return !calls.isEmpty();
     }
 
     @Override
     public void onFailure(Failure failure) {
-      List.copyOf(calls).forEach(call -> call.sendFailure(failure));
+      List.copyOf(calls).forEach(call -> effects.sendFailure(call, failure));
       finder.resume();
     }
 
@@ -143,7 +147,7 @@ public final class MessageEditor {
           && !listDeliveries().stream()
               .filter(MessageRules::isBatch)
               .allMatch(scheduler::trySplitBatch)) {
-        partition.scope.scheduleTask(CLAIM_WAIT_MILLIS, finder::resume);
+        effects.scheduleTask(CLAIM_WAIT_MILLIS, finder::resume);
         return;
       }
       close();

@@ -80,7 +80,7 @@ final class MessageFinder {
     missingIds = new HashSet<>(ids);
     pendingLookups = new ArrayDeque<>(Lists.partition(List.copyOf(ids), IDS_PER_LOOKUP));
     startWallMillis = partition.getClusterTimeMillis();
-    maxSequence = partition.state.getLastSequence();
+    maxSequence = partition.getState().getLastSequence();
     position = partition.getSubqueuePrefix();
     partition.listDeliveries().forEach(this::tryRecordIds);
     partition.rowObservers.add(observer);
@@ -149,7 +149,7 @@ final class MessageFinder {
 
   private void finishStep(List<Row> rows) {
     rows.forEach(row -> observeRow(row.getKey(), row.getEntry()));
-    partition.scope.scheduleTask(1, this::resume);
+    partition.effects.scheduleTask(1, this::resume);
   }
 
   private void readFoundRows() {

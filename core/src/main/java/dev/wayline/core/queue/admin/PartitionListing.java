@@ -20,8 +20,9 @@ import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.RowRange;
 import dev.wayline.core.queue.storage.SubqueueKind;
 import dev.wayline.core.queue.storage.Subqueues;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
@@ -49,9 +50,10 @@ public final class PartitionListing {
   private static final int DELIVERY_MARKER = 0xFF;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final DeliveryScheduler scheduler;
-  private final Call call;
+  private final CallView call;
   private final Command.ListMessages request;
   private final MessageFilter filter;
   private final RowKey subqueuePrefix;
@@ -70,10 +72,11 @@ public final class PartitionListing {
   public PartitionListing(
       Partition partition,
       DeliveryScheduler scheduler,
-      Call call,
+      CallView call,
       Consumer<MessagePage.Builder> callback) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.scheduler = scheduler;
     this.call = call;
     this.callback = callback;
@@ -82,24 +85,24 @@ public final class PartitionListing {
     subqueuePrefix = partition.getSubqueuePrefix();
     startKey = subqueuePrefix.withBytes(request.getStart().getRow());
     startWallMillis = partition.getClusterTimeMillis();
-    scanEndMillis = root.getLoop().getMonotonicMillis() + MAX_SCAN_MILLIS;
+    scanEndMillis = root.getMonotonicMillis() + MAX_SCAN_MILLIS;
   }
 
   public void start() {
-    page.setLastSequence(partition.state.getLastSequence());
+    page.setLastSequence(partition.getState().getLastSequence());
     if (request.getMaxCount() == 0) {
       callback.accept(page.setEstimatedCount(estimateCount()));
       return;
     }
-    MemoryPool pool = root.getStorage().stateMemory().getListingPool();
+    MemoryPool pool = root.getStateMemory().getListingPool();
     long memoryBytes =
         ListingRules.computeMaxMemoryBytes(
             request.getMaxCount(), request.getMaxBytes(), request.getMustAdvance());
     if (pool.hasSpace(memoryBytes, 1)) {
-      call.addReplyBytes(pool, memoryBytes);
+      effects.addReplyBytes(call, pool, memoryBytes);
       scanSubqueues(startKey);
     } else {
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for listings");
+      effects.sendFailure(call, FailureCode.OVERLOADED, "exceeds the server's memory for listings");
     }
   }
 
@@ -168,7 +171,7 @@ public final class PartitionListing {
               reader.scanRows(
                   range.start(), range.end(), BLOCKS_PER_SCAN * partition.getLimits().blockBytes()),
           rows -> addRows(rows.rows(), requireNonNullElse(rows.next(), range.end())),
-          call::sendFailure);
+          effects.createFailureHandler(call));
     }
   }
 
@@ -188,8 +191,8 @@ public final class PartitionListing {
   }
 
   private void continueScan(RowKey position) {
-    if (root.getLoop().getMonotonicMillis() < scanEndMillis) {
-      partition.scope.executeTask(() -> scanSubqueues(position));
+    if (root.getMonotonicMillis() < scanEndMillis) {
+      effects.executeTask(() -> scanSubqueues(position));
     } else {
       page.getNextBuilder().setRow(position.getSuffixAfter(subqueuePrefix));
       finishStep();
@@ -254,18 +257,14 @@ public final class PartitionListing {
             .toList();
     messages.addAll(added);
     pendingCount++;
-    root.getStorage()
-        .reader()
-        .readPayload(
-            root.getId(),
-            entry.getPayload(),
-            selectExtent(entry.getPayload()),
-            partition.scope.guardCallback(
-                payload -> {
-                  ListingRules.addContents(entry, payload, first, added);
-                  finishStep();
-                }),
-            partition.scope.guardCallback(failure -> onReadFailure(added, failure)));
+    effects.readPayload(
+        entry.getPayload(),
+        selectExtent(entry.getPayload()),
+        payload -> {
+          ListingRules.addContents(entry, payload, first, added);
+          finishStep();
+        },
+        failure -> onReadFailure(added, failure));
   }
 
   /** Each row of a page can be in another object, so most must not be read whole. */
@@ -282,7 +281,7 @@ public final class PartitionListing {
       unread.forEach(message -> message.setError(failure));
       finishStep();
     } else {
-      call.sendFailure(failure);
+      effects.sendFailure(call, failure);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.runtime.BackgroundJob;
 import java.util.function.Consumer;
 
 /**
@@ -12,51 +13,51 @@ import java.util.function.Consumer;
  * interrupted before its purge, or because a task that was in flight has failed. The partition must
  * not purge them by itself, since some may have been acknowledged after the deletion's deadline.
  */
-public final class QueueReopener {
+public final class QueueReopener extends BackgroundJob {
   /** Outlasts the deletion's attempt, and its first retries. */
-  private static final long DELAY_MILLIS = 30_000;
+  private static final long DELAY_MILLIS = 32_000;
+
+  private static final long CHECK_MILLIS = 2000;
 
   private final Partition partition;
   private final DeliveryScheduler scheduler;
   private final Consumer<QueueEntry> onQueueEntry;
-  private boolean isRunning;
 
   public QueueReopener(
       Partition partition, DeliveryScheduler scheduler, Consumer<QueueEntry> onQueueEntry) {
+    super(partition.jobs);
     this.partition = partition;
     this.scheduler = scheduler;
     this.onQueueEntry = onQueueEntry;
   }
 
-  public boolean isRunning() {
-    return isRunning;
-  }
-
-  public void startIfNeeded() {
-    if (!isRunning && hasUnlistedMessages()) {
-      isRunning = true;
-      long version = partition.getQueue().getVersion();
-      // The commit proves that no other server has purged the messages.
-      partition.scope.scheduleTask(
-          DELAY_MILLIS, () -> partition.root.afterCommit(() -> reopenQueue(version)));
-    }
-  }
-
-  private boolean hasUnlistedMessages() {
+  @Override
+  protected boolean hasWork() {
     return partition.getQueue().getDeleted() && scheduler.countStored() > 0;
   }
 
-  private void reopenQueue(long version) {
-    if (!hasUnlistedMessages() || partition.getQueue().getVersion() != version) {
-      isRunning = false;
-      return;
+  @Override
+  protected void startRun() {
+    continueRun(partition.getQueue().getVersion(), DELAY_MILLIS);
+  }
+
+  private void continueRun(long version, long remainingMillis) {
+    if (!hasWork() || partition.getQueue().getVersion() != version) {
+      finishRun();
+    } else if (remainingMillis > 0) {
+      partition.effects.scheduleTask(
+          CHECK_MILLIS, () -> continueRun(version, remainingMillis - CHECK_MILLIS));
+    } else if (remainingMillis == 0) {
+      // The commit proves that no other server has purged the messages.
+      partition.effects.afterCommit(() -> continueRun(version, -1));
+    } else {
+      partition.sendCommand(
+          RootId.CATALOG,
+          Command.newBuilder().setOpenPartition(partition.getIndex()),
+          reply -> {
+            finishRun();
+            reply.getQueuesList().forEach(onQueueEntry);
+          });
     }
-    partition.sendCommand(
-        RootId.CATALOG,
-        Command.newBuilder().setOpenPartition(partition.getIndex()),
-        reply -> {
-          isRunning = false;
-          reply.getQueuesList().forEach(onQueueEntry);
-        });
   }
 }

@@ -230,7 +230,7 @@ public final class BlockedTasks {
             entry.getMessage().getAttempt() == 0
                 ? prefix.withLong(MessageRules.getLastSequence(entry))
                 : prefix
-                    .withLong(partition.state.getLastSequence())
+                    .withLong(partition.getState().getLastSequence())
                     .withLong(partition.allocateRetryNumber()),
         entry);
   }
@@ -263,7 +263,7 @@ public final class BlockedTasks {
   private void recordFirstCheck(String key) {
     if (uncheckedKeys.contains(key) && firstChecks.findPriority(key) != findTopPriority(key)) {
       firstChecks.put(
-          getSubqueues(key).findTopPriority(), key, partition.root.getLoop().getMonotonicMillis());
+          getSubqueues(key).findTopPriority(), key, partition.root.getMonotonicMillis());
     }
   }
 
@@ -275,16 +275,14 @@ public final class BlockedTasks {
 
   /** Returns the priorities with a task whose key may soon turn out to be free. */
   Set<MessagePriority> getUncheckedPriorities() {
-    if (checkDebtEndMillis
-        > partition.root.getLoop().getMonotonicMillis() + MAX_CHECK_DEBT_MILLIS) {
+    if (checkDebtEndMillis > partition.root.getMonotonicMillis() + MAX_CHECK_DEBT_MILLIS) {
       // Otherwise a stream of tasks of held keys would starve the other priorities.
       return Set.of();
     }
     return Sets.filter(
         firstChecks.getPriorities(),
         priority ->
-            partition.root.getLoop().getMonotonicMillis()
-                    - requireNonNull(firstChecks.peekFirst(priority))
+            partition.root.getMonotonicMillis() - requireNonNull(firstChecks.peekFirst(priority))
                 < MAX_PRIORITY_DELAY_MILLIS);
   }
 
@@ -360,7 +358,7 @@ public final class BlockedTasks {
     if ((uncheckedKeys.isEmpty() && condition.getAsBoolean()) || remainingMillis <= 0) {
       action.run();
     } else {
-      partition.scope.scheduleTask(
+      partition.effects.scheduleTask(
           CHECK_POLL_MILLIS,
           () -> awaitChecks(remainingMillis - CHECK_POLL_MILLIS, condition, action));
     }
@@ -446,7 +444,7 @@ public final class BlockedTasks {
   }
 
   private void startWatch(String key, boolean isHeld) {
-    continueWatch(key, isHeld, partition.root.getLoop().getMonotonicMillis());
+    continueWatch(key, isHeld, partition.root.getMonotonicMillis());
   }
 
   private void continueWatch(String key, boolean isHeld, long startMillis) {
@@ -464,12 +462,12 @@ public final class BlockedTasks {
             key,
             partition.getReference(),
             waitMillis,
-            partition.root.getLoop().getMonotonicMillis() - startMillis,
+            partition.root.getMonotonicMillis() - startMillis,
             // A local key replies in the middle of its own change, so the reply needs a new task.
             reply ->
                 watches.put(
                     key,
-                    partition.scope.scheduleTask(
+                    partition.effects.scheduleTask(
                         reply.hasFailure() ? RETRY_MILLIS : 0,
                         () -> onWatchEnded(key, reply, startMillis)))));
   }
@@ -497,7 +495,7 @@ public final class BlockedTasks {
   private void chargeFirstCheck(String key) {
     Long startMillis = firstChecks.findValue(key);
     if (startMillis != null) {
-      long nowMillis = partition.root.getLoop().getMonotonicMillis();
+      long nowMillis = partition.root.getMonotonicMillis();
       long durationMillis = nowMillis - Math.max(startMillis, checkChargeMillis);
       checkChargeMillis = nowMillis;
       checkDebtEndMillis =

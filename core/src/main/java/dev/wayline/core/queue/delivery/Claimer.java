@@ -17,8 +17,9 @@ import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.Subqueue;
 import dev.wayline.core.queue.storage.TakenMessage;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
@@ -43,7 +44,8 @@ public final class Claimer {
 
   final Prefetcher prefetcher;
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyClient keys;
   private final KeyAcquirer acquirer;
   private final DeliveryScheduler scheduler;
@@ -51,21 +53,21 @@ public final class Claimer {
   private final Listener listener;
 
   /** The calls for which keys are being acquired, with the ascending indexes of their batches. */
-  private final SequencedMap<Call, Long> acquiringCalls = new LinkedHashMap<>(0);
+  private final SequencedMap<CallView, Long> acquiringCalls = new LinkedHashMap<>(0);
 
   private long batchCount;
   private long returnCount;
 
   /** Is told how an attempt has ended. */
   interface Listener extends Subqueue.Listener {
-    void onClaimed(Call call);
+    void onClaimed(CallView call);
 
-    void onNothingClaimed(Call call);
+    void onNothingClaimed(CallView call);
 
-    void onClaimFailure(Call call, Failure failure);
+    void onClaimFailure(CallView call, Failure failure);
 
     /** The attempt goes on, but the {@code next} in {@code call} must be answered now. */
-    void onNextTimeout(Call call);
+    void onNextTimeout(CallView call);
 
     /** Returns whether a {@code next} would now be sent to another partition. */
     boolean hasSpareConsumers();
@@ -81,6 +83,7 @@ public final class Claimer {
       Listener listener) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.keys = keys;
     this.acquirer = new KeyAcquirer(partition, keys);
     this.scheduler = scheduler;
@@ -118,7 +121,7 @@ public final class Claimer {
   /**
    * Returns whether messages have been taken for another attempt of the request in {@code call}.
    */
-  boolean isAcquiringFor(Call call) {
+  boolean isAcquiringFor(CallView call) {
     long requestHash = call.getCommand().getRequest().getHigh();
     return acquiringCalls.keySet().stream()
         .anyMatch(other -> other.getCommand().getRequest().getHigh() == requestHash);
@@ -140,7 +143,7 @@ public final class Claimer {
 
   /** Returns whether a message is delayed only because the store did not return its content. */
   boolean hasUnavailableMessages() {
-    return partition.getClusterTimeMillis() < partition.state.getUnavailableUntilWallMs();
+    return partition.getClusterTimeMillis() < partition.getState().getUnavailableUntilWallMs();
   }
 
   public void releaseRetainedLeases() {
@@ -151,7 +154,7 @@ public final class Claimer {
     acquirer.releaseLease(sequence);
   }
 
-  public void verifyClaim(Call call) {
+  public void verifyClaim(CallView call) {
     acquirer.verifyClaim(call);
   }
 
@@ -160,8 +163,8 @@ public final class Claimer {
    *
    * @return a function to run once the messages are deliveries, or never will be
    */
-  public Runnable startDelivery(Call call, List<TakenMessage> messages) {
-    call.clearWaitListener();
+  public Runnable startDelivery(CallView call, List<TakenMessage> messages) {
+    effects.clearWaitListener(call);
     acquiringCalls.put(call, batchCount++);
     List<Candidate> candidates = new ArrayList<>(messages.size());
     Runnable finish =
@@ -169,10 +172,10 @@ public final class Claimer {
             () -> {
               acquiringCalls.remove(call);
               candidates.forEach(each -> acquirer.closeClaim(each.message));
-              if (partition.scope.isClosed()) {
+              if (partition.effects.isClosed()) {
                 candidates.forEach(each -> acquirer.abandonKey(each.message, each.grant));
               }
-              partition.scope.runTask(() -> finishDelivery(call, candidates));
+              partition.effects.runTask(() -> finishDelivery(call, candidates));
             });
     Join.<TakenMessage, Candidate>runAll(
         messages,
@@ -187,7 +190,7 @@ public final class Claimer {
         },
         _ -> {});
     if (candidates.isEmpty() && call.getCommand().getDequeue().getIsNext()) {
-      partition.scope.scheduleTask(
+      effects.scheduleTask(
           NEXT_TIMEOUT_MILLIS,
           () -> {
             if (candidates.isEmpty()) {
@@ -213,7 +216,7 @@ public final class Claimer {
     scheduler.returnDelivery(candidate.message);
   }
 
-  private void finishDelivery(Call call, List<Candidate> candidates) {
+  private void finishDelivery(CallView call, List<Candidate> candidates) {
     List<Candidate> claimable = new ArrayList<>(candidates.size());
     Failure failure = null;
     boolean hasHeldKey = false;
@@ -254,9 +257,9 @@ public final class Claimer {
       speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
     } else {
       speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
-      partition.state.setUnavailableUntilWallMs(
-          partition.getClusterTimeMillis() + UNREADABLE_DELAY_MILLIS);
-      partition.markChanged();
+      partition
+          .editState()
+          .setUnavailableUntilWallMs(partition.getClusterTimeMillis() + UNREADABLE_DELAY_MILLIS);
     }
   }
 
@@ -268,7 +271,7 @@ public final class Claimer {
             ? partition.findDelivery(message.getSequence())
             : null;
     if (cancelled != null && scheduler.tryRemoveDelivery(cancelled)) {
-      root.requestCommit();
+      effects.requestCommit();
     }
     Decision decision =
         ClaimRules.decideClaim(
@@ -298,7 +301,7 @@ public final class Claimer {
     return decision;
   }
 
-  private Outcome claimMessages(Call call, List<Candidate> candidates, DequeueReply reply) {
+  private Outcome claimMessages(CallView call, List<Candidate> candidates, DequeueReply reply) {
     long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
     Outcome receiptOptions =
         Outcome.newBuilder()

@@ -14,9 +14,10 @@ import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.queue.storage.TakenMessage;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,12 +56,13 @@ public final class ConsumerQueue implements Claimer.Listener {
 
   private final SpeculativeDequeues speculations;
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Outbox outbox;
   private final Runnable onLoadChange;
 
   /** By request hash, so that a retry takes the position of its earlier attempt. */
-  private final SequencedMap<Long, Call> waiters = new LinkedHashMap<>();
+  private final SequencedMap<Long, CallView> waiters = new LinkedHashMap<>();
 
   private final List<UndecidedCall> endedWaits = new ArrayList<>();
 
@@ -68,7 +70,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   private final List<UndecidedCall> queries = new ArrayList<>(0);
 
   /** The calls that wait for the commit of their acknowledgement or completion, and no longer. */
-  private final List<Call> nextCalls = new ArrayList<>();
+  private final List<CallView> nextCalls = new ArrayList<>();
 
   private final ConsumerRedirects consumerRedirects = new ConsumerRedirects();
   private long lastClaimMillis = Long.MIN_VALUE;
@@ -83,7 +85,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   private boolean isPaused;
 
   /** A call that may turn out to find no message. */
-  private record UndecidedCall(Call call, ClaimBarrier barrier) {}
+  private record UndecidedCall(CallView call, ClaimBarrier barrier) {}
 
   public ConsumerQueue(
       Partition partition,
@@ -94,6 +96,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     this.outbox = outbox;
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.onLoadChange = onLoadChange;
     scheduler = new DeliveryScheduler(partition, keys, this, this::releaseRetainedLease);
     priorities = new PriorityCounts(partition, scheduler);
@@ -116,9 +119,9 @@ public final class ConsumerQueue implements Claimer.Listener {
    * Answers a query of a {@link MessageSearch}. {@code blocked_count} is the part of {@code
    * ready_count} that lacks a quota. Only the absence of messages needs a commit as its proof.
    */
-  public void reportAvailableCount(Call call) {
+  public void reportAvailableCount(CallView call) {
     if (call.getCommand().getGetCounts().getCoversQueue()) {
-      search.findMessages(call::sendReply);
+      search.findMessages(reply -> effects.sendReply(call, reply));
     } else if (root.isConfirmed()) {
       UndecidedCall query = new UndecidedCall(call, new ClaimBarrier(claimer));
       if (!tryAnswerQuery(query)) {
@@ -126,12 +129,12 @@ public final class ConsumerQueue implements Claimer.Listener {
         pauseDispatch();
       }
     } else {
-      root.afterCommit(() -> reportAvailableCount(call));
+      effects.afterCommit(() -> reportAvailableCount(call));
     }
   }
 
   private boolean tryAnswerQuery(UndecidedCall query) {
-    Call call = query.call;
+    CallView call = query.call;
     long count = scheduler.countDeliverable() + claimer.countPending();
     if (claimer.hasAbandonedMessages()) {
       count++;
@@ -147,20 +150,22 @@ public final class ConsumerQueue implements Claimer.Listener {
         Reply.newBuilder()
             .setCounts(counts)
             .setOutcome(createEmptyOutcome(scheduler.hasWithheldMessages()))
-            .setReadyMoves(partition.state.getReadyMoves())
-            .setDelayedMoves(partition.state.getDelayedMoves())
+            .setReadyMoves(partition.getState().getReadyMoves())
+            .setDelayedMoves(partition.getState().getDelayedMoves())
             .build();
     long ageMillis = getAgeMillis(call);
     boolean awaitsKeys = scheduler.isCheckingKeys() && ageMillis < MAX_QUERY_KEY_CHECK_MILLIS;
     if (availableCount > 0) {
-      call.sendReply(reply);
+      effects.sendReply(call, reply);
     } else if (hasStalledMessages()) {
       responder.failAsUndecided(call);
     } else if (query.barrier.tryPass(count == 0 && !awaitsKeys)) {
       // The search's second round must find the messages that have left. Later moves do not count:
       // with steady traffic some partition always has one, and no dequeue could be empty.
       outbox.awaitMoves(
-          partition.getReference().getHigh(), call::isLive, () -> root.confirmReply(call, reply));
+          partition.getReference().getHigh(),
+          call::isLive,
+          () -> effects.confirmReply(call, reply));
     } else if (ageMillis > MAX_QUERY_WAIT_MILLIS) {
       responder.failAsUndecided(call);
     } else {
@@ -205,7 +210,7 @@ public final class ConsumerQueue implements Claimer.Listener {
         && waiters.size() > scheduler.countDeliverable() + claimer.countPending();
   }
 
-  public void dequeueMessages(Call call) {
+  public void dequeueMessages(CallView call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
     if (dequeue.hasConcurrentCompletion()) {
       speculations.awaitCompletion(call, () -> queueOrAnswerCall(call));
@@ -214,11 +219,11 @@ public final class ConsumerQueue implements Claimer.Listener {
     }
   }
 
-  private void queueOrAnswerCall(Call call) {
+  private void queueOrAnswerCall(CallView call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
     if (dequeue.hasAfterRequest()
         && !root.getDeduplicator().hasAccepted(dequeue.getAfterRequest())) {
-      DequeueResponder.refuseAsEarly(call);
+      DequeueResponder.refuseAsEarly(effects, call);
     } else if (!root.getDeduplicator().isNew(call)) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
     } else if (!tryTransferCall(call)) {
@@ -226,7 +231,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     }
   }
 
-  private boolean tryTransferCall(Call call) {
+  private boolean tryTransferCall(CallView call) {
     int targetIndex =
         consumerRedirects.isEmpty()
             ? ConsumerRedirects.NO_TARGET
@@ -243,7 +248,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     return targetIndex != ConsumerRedirects.NO_TARGET;
   }
 
-  private void acceptCall(Call call) {
+  private void acceptCall(CallView call) {
     if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (isNextWithoutMessages(call)) {
@@ -268,7 +273,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   /** Removes and returns a waiting call that has nothing else to take, or returns null. */
-  public @Nullable Call pollIdleWaiter() {
+  public @Nullable CallView pollIdleWaiter() {
     boolean isIdle =
         countIdle() > 0
             && !scheduler.hasReady()
@@ -288,7 +293,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   public void onMessagesReady() {
     if (!isDispatchScheduled) {
       isDispatchScheduled = true;
-      partition.scope.executeTask(
+      effects.executeTask(
           () -> {
             isDispatchScheduled = false;
             if (!nextCalls.isEmpty()) {
@@ -309,16 +314,16 @@ public final class ConsumerQueue implements Claimer.Listener {
 
   /** Answers a retry that arrived while the keys for {@code call} were being acquired. */
   @Override
-  public void onClaimed(Call call) {
+  public void onClaimed(CallView call) {
     lastClaimMillis = root.getClockMillis();
-    Call retry = waiters.remove(getRequestHash(call));
+    CallView retry = waiters.remove(getRequestHash(call));
     if (retry != null) {
       responder.replyOnce(retry, Outcomes.ACCEPTED);
     }
   }
 
   @Override
-  public void onNothingClaimed(Call call) {
+  public void onNothingClaimed(CallView call) {
     if (isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
       responder.failAsUndecided(call);
     } else {
@@ -327,7 +332,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   @Override
-  public void onClaimFailure(Call call, Failure failure) {
+  public void onClaimFailure(CallView call, Failure failure) {
     // A consumer that waits here costs an overloaded cluster less than one that retries.
     if (failure.getCode() == FailureCode.OVERLOADED && call.getRemainingWaitMillis() > 0) {
       onNothingClaimed(call);
@@ -337,12 +342,12 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   @Override
-  public void onNextTimeout(Call call) {
+  public void onNextTimeout(CallView call) {
     responder.replyOnce(call, Outcomes.ACCEPTED);
   }
 
   /** Most calls of a queue without a backlog are such, and need no dispatch. */
-  private boolean isNextWithoutMessages(Call call) {
+  private boolean isNextWithoutMessages(CallView call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
     return dequeue.getIsNext()
         && !dequeue.hasAfterRequest()
@@ -356,25 +361,25 @@ public final class ConsumerQueue implements Claimer.Listener {
     if (!isThrottled()) {
       return false;
     }
-    long nowMillis = root.getLoop().getMonotonicMillis();
+    long nowMillis = root.getMonotonicMillis();
     int waitMillis = getFirstWaiter().getMillisUntil(nowMillis);
     return waitMillis > SATURATION_MILLIS && waitMillis < nowMillis - throttleStartMillis;
   }
 
   /** Returns false if {@code call} is itself the earlier attempt. */
-  private boolean replaceEarlierAttempt(Call call) {
-    Call other = waiters.get(getRequestHash(call));
+  private boolean replaceEarlierAttempt(CallView call) {
+    CallView other = waiters.get(getRequestHash(call));
     if (other == null) {
       return true;
     }
     // A first attempt that arrives after its retry is the one that nobody waits for.
-    Call replaced = call.isOnlyAttempt() ? call : other;
-    replaced.sendFailure(
-        FailureCode.UNAVAILABLE, "was replaced by another attempt with its request_id");
+    CallView replaced = call.isOnlyAttempt() ? call : other;
+    effects.sendFailure(
+        replaced, FailureCode.UNAVAILABLE, "was replaced by another attempt with its request_id");
     return replaced.equals(other);
   }
 
-  private void addWaiter(Call call) {
+  private void addWaiter(CallView call) {
     Command command = call.getCommand();
     // A `next` that shares its call's commit, or has a reserved task, goes first, which saves a
     // dequeue call. Any other goes last, so that it delays no call while an idle consumer waits.
@@ -387,7 +392,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     if (returningCount > 0 && isNamedLongPoll(call)) {
       returningCount--;
     }
-    root.checkFreshness(call);
+    effects.checkFreshness(call);
     Runnable endWait =
         () -> {
           addEndedWait(call);
@@ -399,18 +404,18 @@ public final class ConsumerQueue implements Claimer.Listener {
     } else if (command.getDequeue().getIsNext()) {
       addEndedWait(call);
     } else {
-      call.awaitWaitEnd(endWait);
+      effects.awaitWaitEnd(call, endWait);
     }
     onMessagesReady();
   }
 
-  private void addEndedWait(Call call) {
+  private void addEndedWait(CallView call) {
     endedWaits.add(new UndecidedCall(call, new ClaimBarrier(claimer)));
   }
 
   private void requestDispatch() {
     partition.markChanged();
-    root.requestCommit();
+    effects.requestCommit();
   }
 
   private void dispatchMessages(boolean mayClaim) {
@@ -449,7 +454,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   /** As {@link #mayDeliver}, but it ignores the withheld tasks once they have delayed the call. */
-  private boolean mayDeliverTo(Call call) {
+  private boolean mayDeliverTo(CallView call) {
     return mayHaveReadyMessages()
         || (scheduler.isCheckingKeys()
             && getAgeMillis(call) < MAX_KEY_CHECK_MILLIS
@@ -466,7 +471,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   /** The consumer of a cancelled wait may be gone, so the call must take no further message. */
-  private boolean tryEndCancelledWait(Call call) {
+  private boolean tryEndCancelledWait(CallView call) {
     if (call.isWaitCancelled()) {
       waiters.remove(getRequestHash(call));
       responder.replyOnce(call, Outcomes.ACCEPTED);
@@ -474,7 +479,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     return call.isWaitCancelled();
   }
 
-  private boolean tryEndWait(Call call, ClaimBarrier barrier) {
+  private boolean tryEndWait(CallView call, ClaimBarrier barrier) {
     if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return true;
     }
@@ -517,21 +522,22 @@ public final class ConsumerQueue implements Claimer.Listener {
     return Outcome.newBuilder().setHasWithheldMessages(hasWithheldMessages).build();
   }
 
-  private void replyEmpty(Call call, boolean hasWithheldMessages) {
+  private void replyEmpty(CallView call, boolean hasWithheldMessages) {
     responder.replyOnce(call, createEmptyOutcome(hasWithheldMessages));
     if (isNamedLongPoll(call)) {
       returningCount = countReturning() + 1;
       returnEndMillis = Long.MAX_VALUE;
-      root.afterCommit(() -> returnEndMillis = root.getClockMillis() + LoadReporter.RETURN_MILLIS);
+      effects.afterCommit(
+          () -> returnEndMillis = root.getClockMillis() + LoadReporter.RETURN_MILLIS);
     }
   }
 
-  private static boolean isNamedLongPoll(Call call) {
+  private static boolean isNamedLongPoll(CallView call) {
     return call.getCommand().getWaitMs() > LoadReporter.RETURN_MILLIS
         && !call.getCommand().getDequeue().getFollowsRedirects();
   }
 
-  private void endNext(Call call) {
+  private void endNext(CallView call) {
     if (mayDeliver() || partition.getQueue().getPartitionCount() <= 1) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
     } else {
@@ -539,14 +545,14 @@ public final class ConsumerQueue implements Claimer.Listener {
     }
   }
 
-  private void redirectBySelector(Call call) {
+  private void redirectBySelector(CallView call) {
     int selector = call.getCommand().getDequeue().getSelector();
     responder.redirectCall(
         call,
         partition.getRoutes().selectIndex(partition.getQueue().getPartitionCount(), selector, ""));
   }
 
-  private void finishSearch(Call call, Reply result) {
+  private void finishSearch(CallView call, Reply result) {
     if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
       return;
     }
@@ -565,28 +571,28 @@ public final class ConsumerQueue implements Claimer.Listener {
     }
     waiters.remove(getRequestHash(call));
     if (result.hasFailure()) {
-      call.sendFailure(result.getFailure());
+      effects.sendFailure(call, result.getFailure());
     } else if (indexes.length == 0) {
       replyEmpty(call, result.getOutcome().getHasWithheldMessages());
     } else {
-      responder.redirectCall(call, indexes[root.getLoop().getRandom().nextInt(indexes.length)]);
+      responder.redirectCall(call, indexes[root.getRandom().nextInt(indexes.length)]);
     }
   }
 
   /** More tasks may be blocked than one call can pass before its deadline. */
-  private boolean isNearDeadline(Call call) {
+  private boolean isNearDeadline(CallView call) {
     Command command = call.getCommand();
     return getAgeMillis(call) > (command.getWaitMs() + command.getTimeoutMs()) / 2;
   }
 
-  private int getAgeMillis(Call call) {
-    return call.getMillisUntil(root.getLoop().getMonotonicMillis());
+  private int getAgeMillis(CallView call) {
+    return call.getMillisUntil(root.getMonotonicMillis());
   }
 
   private void serveWaiters() {
     prefetcher.refillReserve();
     while (!waiters.isEmpty()) {
-      Call call = getFirstWaiter();
+      CallView call = getFirstWaiter();
       if (!call.isLive()) {
         pollWaiter();
         continue;
@@ -595,16 +601,16 @@ public final class ConsumerQueue implements Claimer.Listener {
         continue;
       }
       boolean hasReady = scheduler.hasReady();
-      boolean hasReplySpace = root.getStorage().stateMemory().hasReplySpace();
+      boolean hasReplySpace = root.getStateMemory().hasReplySpace();
       boolean lacksMemory = hasReady && hasReplySpace && lacksMemory();
       if ((hasReady && !hasReplySpace) || (lacksMemory && !mayDeliverToFreeMemory())) {
-        root.getStorage().counters().incrementCounter(Counter.MEMORY_REFUSALS);
+        root.getCounters().incrementCounter(Counter.MEMORY_REFUSALS);
         responder.refuseCall(pollWaiter(), "the server's memory limit for deliveries");
         continue;
       }
       if (claimer.isThrottled()
           || (!call.getCommand().getDequeue().getIsNext() && prefetcher.needsReserve())) {
-        throttleStartMillis = Math.min(throttleStartMillis, root.getLoop().getMonotonicMillis());
+        throttleStartMillis = Math.min(throttleStartMillis, root.getMonotonicMillis());
         pauseDispatch();
         return;
       }
@@ -628,7 +634,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   private void pauseDispatch() {
     if (!isPaused) {
       isPaused = true;
-      partition.scope.scheduleTask(
+      effects.scheduleTask(
           PAUSE_MILLIS,
           () -> {
             isPaused = false;
@@ -639,9 +645,7 @@ public final class ConsumerQueue implements Claimer.Listener {
 
   private boolean lacksMemory() {
     long queueHash = partition.getRoutes().digest().high();
-    return !root.getStorage()
-        .stateMemory()
-        .tryAdmitWork(queueHash, root.getLoop().getMonotonicMillis());
+    return !root.getStateMemory().tryAdmitWork(queueHash, root.getMonotonicMillis());
   }
 
   /**
@@ -661,20 +665,20 @@ public final class ConsumerQueue implements Claimer.Listener {
   public void freeUnclaimedDeliveries() {
     if (scheduler.getReturnedCount() > 0
         && claimer.isIdle()
-        && !root.getStorage().stateMemory().isWithinShare(partition.getRoutes().digest().high())) {
+        && !root.getStateMemory().isWithinShare(partition.getRoutes().digest().high())) {
       scheduler.requeueReturnedMessages();
     }
   }
 
-  private Call getFirstWaiter() {
+  private CallView getFirstWaiter() {
     return requireNonNull(waiters.firstEntry()).getValue();
   }
 
-  private Call pollWaiter() {
+  private CallView pollWaiter() {
     return requireNonNull(waiters.pollFirstEntry()).getValue();
   }
 
-  private static long getRequestHash(Call call) {
+  private static long getRequestHash(CallView call) {
     return call.getCommand().getRequest().getHigh();
   }
 }

@@ -174,7 +174,7 @@ public final class DeliveryScheduler {
                 .setMessage(delivery.getMessage().toBuilder().clearDueWallMs())
                 .build();
         MessageRules.splitIfBatch(ready).forEach(this::requeueMessage);
-        partition.root.requestCommit();
+        partition.effects.requestCommit();
       }
     }
   }
@@ -187,7 +187,7 @@ public final class DeliveryScheduler {
   void returnDeliveryLater(TakenMessage task) {
     delayedReturnCount++;
     limit.onDeliveryEnded();
-    partition.scope.scheduleTask(
+    partition.effects.scheduleTask(
         ClaimRules.RETRY_MILLIS,
         () -> {
           delayedReturnCount--;
@@ -518,7 +518,7 @@ public final class DeliveryScheduler {
   public long clearSubqueues() {
     long count = countStored();
     if (count > 0) {
-      PartitionState.Builder state = partition.state;
+      PartitionState.Builder state = partition.editState();
       if (state.getPurgedFrom().isEmpty()) {
         state.setPurgedFrom(partition.getSubqueuePrefix().toByteString());
       }
@@ -531,11 +531,9 @@ public final class DeliveryScheduler {
           .clearRedriven()
           .clearDead()
           .clearPrioritySubqueues()
-          .clearSequencer()
-          .clearDueEnd()
-          .clearDueCount();
+          .clearSequencer();
       state.setPurgeCount(state.getPurgeCount() + 1);
-      partition.markChanged();
+
       subqueues = new Subqueues(partition, listener);
       partition.listDeliveries().forEach(subqueues.sequencer::restoreHead);
       listener.onMessagesReady();
@@ -593,7 +591,7 @@ public final class DeliveryScheduler {
     if (converter.isEarly(entry)) {
       MessageRules.splitIfBatch(entry)
           .forEach(early -> requeueMessage(FreshSubqueueConverter.toDelayedMessage(early)));
-      partition.root.requestCommit();
+      partition.effects.requestCommit();
     } else {
       partition.replaceDelivery(null, entry);
       selection.addMessage(message);
@@ -601,7 +599,7 @@ public final class DeliveryScheduler {
   }
 
   private boolean tryLookAhead() {
-    if (lookAheadCount == 0 || partition.root.getStorage().stateMemory().isUnderPressure()) {
+    if (lookAheadCount == 0 || partition.root.getStateMemory().isUnderPressure()) {
       return false;
     }
     lookAheadCount--;
@@ -633,7 +631,7 @@ public final class DeliveryScheduler {
       blocked.addUnclaimed(task);
       blocked.unlockKey(task);
       releaseLease.accept(sequence);
-      partition.root.requestCommit();
+      partition.effects.requestCommit();
     } else {
       returnedMessages.changePriority(sequence, priority);
     }
@@ -643,12 +641,12 @@ public final class DeliveryScheduler {
     blocked.addEntry(key, entry);
     resolvePriorityInversion(
         key, MessageTraits.getTraits(entry).getPriority(), blocked.usesPriorities());
-    partition.root.requestCommit();
+    partition.effects.requestCommit();
     if (!isAwaitingFlush
         && !entry.hasEnqueuedBatch()
         && partition.table.getInlineBytes() > MAX_MOVED_BYTES) {
       isAwaitingFlush = true;
-      partition.root.afterCommit(
+      partition.effects.afterCommit(
           () -> {
             isAwaitingFlush = false;
             listener.onMessagesReady();

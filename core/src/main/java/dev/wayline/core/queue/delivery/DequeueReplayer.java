@@ -11,7 +11,7 @@ import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.partition.UnsentDeliveries;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ final class DequeueReplayer {
     this.keys = keys;
   }
 
-  void replayDequeue(Call call, Outcome outcome) {
+  void replayDequeue(CallView call, Outcome outcome) {
     List<Entry> deliveries = new ArrayList<>();
     for (ClaimRules.DeliveryId id : ClaimRules.decodeDeliveries(outcome)) {
       Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
@@ -44,9 +44,9 @@ final class DequeueReplayer {
     Join.runAll(
         deliveries,
         this::checkLease,
-        partition.scope.guardCallback(
+        partition.effects.guardCallback(
             (List<CheckedDelivery> checked) -> finishReplay(call, outcome, checked)),
-        partition.scope.guardCallback(call::sendFailure));
+        partition.effects.guardCallback(partition.effects.createFailureHandler(call)));
   }
 
   /** A delivery that is known to be unsent is left to expire, since that costs no attempt. */
@@ -63,7 +63,7 @@ final class DequeueReplayer {
     return cleared;
   }
 
-  private Entry renewPlainDelivery(Entry row, Call call) {
+  private Entry renewPlainDelivery(Entry row, CallView call) {
     if (MessageRules.isTask(row) || !usesAttempt(row)) {
       return row;
     }
@@ -93,9 +93,10 @@ final class DequeueReplayer {
         });
   }
 
-  private void finishReplay(Call call, Outcome outcome, List<CheckedDelivery> deliveries) {
-    if (!partition.root.getStorage().stateMemory().hasReplySpace()) {
-      call.sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for replies");
+  private void finishReplay(CallView call, Outcome outcome, List<CheckedDelivery> deliveries) {
+    if (!partition.root.getStateMemory().hasReplySpace()) {
+      partition.effects.sendFailure(
+          call, FailureCode.OVERLOADED, "exceeds the server's memory for replies");
       return;
     }
     DequeueReply reply = new DequeueReply(partition, keys, call);
@@ -113,9 +114,11 @@ final class DequeueReplayer {
     // the reply for the call's whole effect. Its retry gets the deliveries that remain.
     if (omittedCount > 0
         && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
-      partition.root.requestCommit();
-      call.sendFailure(
-          FailureCode.OUTCOME_UNKNOWN, "took messages whose visibility ended before the reply");
+      partition.effects.requestCommit();
+      partition.effects.sendFailure(
+          call,
+          FailureCode.OUTCOME_UNKNOWN,
+          "took messages whose visibility ended before the reply");
     } else {
       reply.sendAfterCommit();
     }

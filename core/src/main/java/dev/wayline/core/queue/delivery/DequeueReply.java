@@ -20,7 +20,7 @@ import dev.wayline.core.queue.storage.EnqueuedBatches;
 import dev.wayline.core.queue.storage.MessageContent;
 import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class DequeueReply {
 
   private final Partition partition;
   private final KeyClient keys;
-  private final Call call;
+  private final CallView call;
   private final List<Delivery.Builder> deliveries = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>(1);
 
@@ -57,7 +57,7 @@ final class DequeueReply {
   /** The commit and each read. */
   private int pendingCount = 1;
 
-  DequeueReply(Partition partition, KeyClient keys, Call call) {
+  DequeueReply(Partition partition, KeyClient keys, CallView call) {
     this.partition = partition;
     this.keys = keys;
     this.call = call;
@@ -102,7 +102,7 @@ final class DequeueReply {
       return;
     }
     pendingCount++;
-    partition.root.readPayload(
+    partition.effects.readPayload(
         entry.getPayload(),
         data -> {
           setContent(delivery, MessageContent.of(message, data));
@@ -123,7 +123,7 @@ final class DequeueReply {
 
   void sendAfterCommit() {
     partition.unsent.openReply(getRequestHash());
-    partition.root.confirmReply(call, this::finishStep);
+    partition.effects.confirmReply(call, this::finishStep);
   }
 
   private Delivery.Builder addMessage(QueuedMessage message, long sequence, boolean skipsNext) {
@@ -200,7 +200,7 @@ final class DequeueReply {
   private void removeUnreadable() {
     entries.removeAll(unreadable.values());
     deliveries.removeIf(delivery -> unreadable.containsKey(delivery.getMessageId()));
-    BiConsumer<Entry, Failure> postpone = partition.scope.isClosed() ? null : postponeDelivery;
+    BiConsumer<Entry, Failure> postpone = partition.effects.isClosed() ? null : postponeDelivery;
     // A delivery that stays in flight uses its attempt, so the client must retry for it.
     if (entries.isEmpty()
         || (postpone == null
@@ -214,13 +214,13 @@ final class DequeueReply {
       finishStep();
       return;
     }
-    partition.scope.runTask(
+    partition.effects.runTask(
         () -> {
           removed.stream()
               .filter(entry -> isInFlight(entry) && partition.unsent.containsDelivery(entry))
               .forEach(entry -> postpone.accept(entry, requireNonNull(lastReadFailure)));
           // Until that is committed, another owner would count an attempt for them.
-          partition.root.confirmReply(call, this::finishStep);
+          partition.effects.confirmReply(call, this::finishStep);
         });
   }
 
@@ -232,7 +232,7 @@ final class DequeueReply {
 
   /** Returns whether the consumer has gone, or would drop a delivery as expired. */
   private boolean isLate() {
-    long remainingMillis = validityEndMillis - partition.root.getLoop().getMonotonicMillis();
+    long remainingMillis = validityEndMillis - partition.root.getMonotonicMillis();
     int toleranceMillis =
         Math.max(
             0, MIN_CHECKED_VISIBILITY_MILLIS - call.getCommand().getDequeue().getVisibilityMs());
@@ -242,7 +242,7 @@ final class DequeueReply {
   /** Returns whether a delivery may have ended as unsent, after which nobody may receive it. */
   private boolean mayHaveEndedUnsent() {
     return partition.unsent.getEndedCount() != initialUnsentEndCount
-        && (partition.scope.isClosed() || !entries.stream().allMatch(this::isInFlight));
+        && (partition.effects.isClosed() || !entries.stream().allMatch(this::isInFlight));
   }
 
   private boolean isInFlight(Entry entry) {
@@ -265,7 +265,8 @@ final class DequeueReply {
   }
 
   private void addReplyBytes(long byteCount) {
-    call.addReplyBytes(partition.root.getStorage().stateMemory().getReplyPool(), byteCount);
+    partition.effects.addReplyBytes(
+        call, partition.root.getStateMemory().getReplyPool(), byteCount);
   }
 
   private void finishStep() {
@@ -278,12 +279,12 @@ final class DequeueReply {
     }
     partition.unsent.closeReply(getRequestHash());
     if (failure != null) {
-      partition.scope.runTask(this::storeUnsent);
-      call.sendFailure(failure);
-    } else if (partition.scope.isClosed()) {
+      partition.effects.runTask(this::storeUnsent);
+      partition.effects.sendFailure(call, failure);
+    } else if (partition.effects.isClosed()) {
       sendDeliveries(/* isLate= */ false);
     } else {
-      partition.scope.runTask(() -> sendDeliveries(isLate()));
+      partition.effects.runTask(() -> sendDeliveries(isLate()));
     }
   }
 
@@ -300,20 +301,21 @@ final class DequeueReply {
       if (isInFlight(entry) && partition.unsent.containsDelivery(entry)) {
         Entry row = requireNonNull(partition.findDelivery(entry.getMessage().getSequence()));
         partition.replaceDelivery(row, UnsentDeliveries.setUnsent(row, true));
-        partition.root.requestCommit();
+        partition.effects.requestCommit();
       }
     }
   }
 
   private void sendDeliveries(boolean isLate) {
     if (isLate || mayHaveEndedUnsent()) {
-      partition.scope.runTask(this::storeUnsent);
-      call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
+      partition.effects.runTask(this::storeUnsent);
+      partition.effects.sendFailure(
+          call, FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
       return;
     }
     entries.forEach(partition.unsent::recordReply);
     DequeueResponse.Builder response = DequeueResponse.newBuilder();
     deliveries.forEach(response::addMessages);
-    call.sendReply(partition.newReply(call).setDeliveries(response).build());
+    partition.effects.sendReply(call, partition.newReply(call).setDeliveries(response).build());
   }
 }

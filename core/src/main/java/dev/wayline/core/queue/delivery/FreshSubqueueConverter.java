@@ -9,7 +9,8 @@ import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.SubqueueCursor;
 import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.queue.storage.TakenMessage;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.BackgroundJob;
+import dev.wayline.core.runtime.CallView;
 import java.util.function.Supplier;
 
 /**
@@ -17,7 +18,7 @@ import java.util.function.Supplier;
  * has from before it used the sequencer. Nothing may overtake them, so until the fresh subqueue is
  * empty, new tasks enter it too and consumers take nothing from it.
  */
-public final class FreshSubqueueConverter {
+public final class FreshSubqueueConverter extends BackgroundJob {
   private static final long STEP_MILLIS = 20;
   private static final int ROWS_PER_STEP = 256;
   private static final int MAX_ARRIVAL_COUNT = 1024;
@@ -26,11 +27,12 @@ public final class FreshSubqueueConverter {
   private final Partition partition;
 
   private final Supplier<Subqueues> subqueues;
-  private boolean isRunning;
+
   private boolean hasConverted;
   private long lastConversionMillis;
 
   FreshSubqueueConverter(Partition partition, Supplier<Subqueues> subqueues) {
+    super(partition.jobs);
     this.partition = partition;
 
     this.subqueues = subqueues;
@@ -39,20 +41,16 @@ public final class FreshSubqueueConverter {
   /** Returns whether batches remain to be converted. A retired partition only drains. */
   boolean isActive() {
     return partition.isOrdered()
-        && !partition.state.getUsesSequencer()
+        && !partition.getState().getUsesSequencer()
         && partition.getIndex() == 0
         && !subqueues.get().isFreshSubqueueEmpty();
-  }
-
-  public boolean isRunning() {
-    return isRunning;
   }
 
   boolean ownsCursor(SubqueueCursor cursor) {
     return isActive() && cursor.equals(subqueues.get().getFreshCursor());
   }
 
-  public boolean hasConvertedDuring(Call call) {
+  public boolean hasConvertedDuring(CallView call) {
     // getMillisUntil rounds down, and the millisecond of the arrival must count.
     return hasConverted && call.getMillisUntil(lastConversionMillis + 2) > 0;
   }
@@ -63,9 +61,9 @@ public final class FreshSubqueueConverter {
       return false;
     }
     if (subqueues.get().isFreshSubqueueEmpty()) {
-      partition.state.setUsesSequencer(true).clearConvertsFreshSubqueue();
+      partition.editState().setUsesSequencer(true).clearConvertsFreshSubqueue();
     }
-    return partition.state.getUsesSequencer();
+    return partition.getState().getUsesSequencer();
   }
 
   /**
@@ -108,25 +106,30 @@ public final class FreshSubqueueConverter {
     return delayed.build();
   }
 
-  public void startIfNeeded() {
-    if (!isRunning && isActive()) {
-      scheduleStep(subqueues.get().getFreshCursor().getFailureCount());
-    }
+  @Override
+  protected boolean hasWork() {
+    return isActive();
+  }
+
+  @Override
+  protected void startRun() {
+    scheduleStep(subqueues.get().getFreshCursor().getFailureCount());
   }
 
   /** After a failed read, the next maintenance resumes. */
   private void scheduleStep(int initialFailureCount) {
-    isRunning = true;
-    partition.scope.scheduleTask(
+
+    partition.effects.scheduleTask(
         STEP_MILLIS,
         () -> {
-          isRunning = false;
           SubqueueCursor cursor = subqueues.get().getFreshCursor();
           if (isActive() && cursor.getFailureCount() == initialFailureCount) {
             if (partition.root.isConfirmed()) {
               convertBatches(cursor);
             }
             scheduleStep(initialFailureCount);
+          } else {
+            finishRun();
           }
         });
   }
@@ -136,7 +139,7 @@ public final class FreshSubqueueConverter {
     while (rowCount < ROWS_PER_STEP
         && subqueues.get().sequencer.getArrivalCount() < MAX_ARRIVAL_COUNT) {
       if (needsFlush()) {
-        partition.root.getCompactor().startFlush();
+        partition.effects.startFlush();
         return;
       }
       Entry batch = cursor.subqueue.peekEntry();
@@ -144,7 +147,7 @@ public final class FreshSubqueueConverter {
       if (batch == null || data == null) {
         return;
       }
-      partition.state.setConvertsFreshSubqueue(true);
+      partition.editState().setConvertsFreshSubqueue(true);
       if (batch.getEnqueuedBatch().getDefersPriority()
           || isDelayed(batch)
           || hasTasks(batch, data)) {
@@ -154,8 +157,8 @@ public final class FreshSubqueueConverter {
         rowCount++;
       }
       hasConverted = true;
-      lastConversionMillis = partition.root.getLoop().getMonotonicMillis();
-      partition.root.requestCommit();
+      lastConversionMillis = partition.root.getMonotonicMillis();
+      partition.effects.requestCommit();
       if (tryUseSequencer()) {
         return;
       }
@@ -165,7 +168,7 @@ public final class FreshSubqueueConverter {
   /** The limit is half of that in {@code ArrivalLimit}, so that producers are still admitted. */
   private boolean needsFlush() {
     long limitBytes =
-        partition.root.getStorage().stateMemory().isUnderPressure()
+        partition.root.getStateMemory().isUnderPressure()
             ? 0
             : partition.getLimits().stateBytes() / 16;
     return partition.table.estimateUnflushedMemoryBytes()

@@ -10,7 +10,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ public final class GroupReservations {
 
   private GroupReservations() {}
 
-  public static void reserveGroups(Partition partition, Call call) {
+  public static void reserveGroups(Partition partition, CallView call) {
     Command.ReserveGroups request = call.getCommand().getReserveGroups();
     Entry task = findTask(partition, request);
     if (request.getIsRelease()) {
@@ -54,7 +54,7 @@ public final class GroupReservations {
     }
     if (task != null && request.getGroupsCount() == 0) {
       // A task's group never changes, so this answer needs no commit.
-      call.sendReply(Outcomes.createReply(Outcomes.ACCEPTED));
+      partition.effects.sendReply(call, Outcomes.createReply(Outcomes.ACCEPTED));
       return;
     }
     partition.groups.joinGroups(
@@ -70,23 +70,23 @@ public final class GroupReservations {
             applyOnce(partition, call, () -> startReservations(partition, request, admission));
           }
         },
-        call::sendFailure);
+        partition.effects.createFailureHandler(call));
   }
 
-  private static void applyOnce(Partition partition, Call call, Supplier<Outcome> rule) {
+  private static void applyOnce(Partition partition, CallView call, Supplier<Outcome> rule) {
     Outcome outcome = partition.root.getDeduplicator().applyOnce(call, rule);
     if (outcome != null) {
-      partition.root.confirmReply(call, Outcomes.createReply(outcome));
+      partition.effects.confirmReply(call, Outcomes.createReply(outcome));
     }
   }
 
-  private static void refuseCall(Partition partition, Call call, String message) {
-    partition.root.confirmReply(
+  private static void refuseCall(Partition partition, CallView call, String message) {
+    partition.effects.confirmReply(
         call, Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
   }
 
   /** The keys of a request's steps differ by the steps' indexes. */
-  private static boolean isReleased(Partition partition, Call call) {
+  private static boolean isReleased(Partition partition, CallView call) {
     RequestKey reservation = call.getCommand().getRequest();
     return partition
         .root

@@ -11,8 +11,10 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.BackgroundJob;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +31,7 @@ import java.util.stream.IntStream;
  * deliveries. A quota is valid for one version, and is ordered like a claim, so a late one is
  * ignored.
  */
-public final class InFlightLimit {
+public final class InFlightLimit extends BackgroundJob {
   private static final long ROUND_PAUSE_MILLIS = 250;
   private static final int TIMEOUT_MILLIS = 3000;
 
@@ -37,7 +39,8 @@ public final class InFlightLimit {
   private static final long ROTATION_MILLIS = 5000;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final BooleanSupplier hasDemand;
   private final Runnable onSpaceFreed;
 
@@ -47,11 +50,12 @@ public final class InFlightLimit {
   private List<QuotaRules.Usage> usages = List.of();
   private int[] confirmedQuotas = {};
   private long roundNumber;
-  private boolean isRunning;
 
   InFlightLimit(Partition partition, BooleanSupplier hasDemand, Runnable onSpaceFreed) {
+    super(partition.jobs);
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.hasDemand = hasDemand;
     this.onSpaceFreed = onSpaceFreed;
   }
@@ -60,17 +64,13 @@ public final class InFlightLimit {
     return partition.getQueue().getSettings().getMaxInFlight() != 0;
   }
 
-  public boolean isRunning() {
-    return isRunning;
-  }
-
   /** Returns how many messages this partition may have in flight, if the limit is enabled. */
   int getQuota() {
     QueueEntry queue = partition.getQueue();
     if (partition.getIndex() == 0 && queue.getPartitionIndexLimit() <= 1) {
       return queue.getSettings().getMaxInFlight();
     }
-    DeliveryQuota quota = partition.getIndex() == 0 ? ownQuota : partition.state.getQuota();
+    DeliveryQuota quota = partition.getIndex() == 0 ? ownQuota : partition.getState().getQuota();
     return quota.getQueueVersion() == queue.getVersion() ? quota.getMessageCount() : 0;
   }
 
@@ -88,7 +88,7 @@ public final class InFlightLimit {
     }
   }
 
-  public void applyQuota(Call call) {
+  public void applyQuota(CallView call) {
     DeliveryQuota quota = call.getCommand().getSetQuota();
     Reply reply =
         partition
@@ -99,27 +99,26 @@ public final class InFlightLimit {
                     .setReadyCount(hasDemand.getAsBoolean() ? 1 : 0))
             .build();
     if (!quota.hasOrder()) {
-      root.checkFreshness(call);
-      call.sendReply(reply);
+      effects.checkFreshness(call);
+      effects.sendReply(call, reply);
     } else if (quota.getQueueVersion() < partition.getQueue().getVersion()
-        || TaskRules.isEarlier(quota.getOrder(), partition.state.getQuota().getOrder())) {
-      call.sendReply(reply.toBuilder().clearCounts().build());
+        || TaskRules.isEarlier(quota.getOrder(), partition.getState().getQuota().getOrder())) {
+      effects.sendReply(call, reply.toBuilder().clearCounts().build());
     } else {
-      partition.state.setQuota(quota);
-      partition.markChanged();
+      partition.editState().setQuota(quota);
+
       onSpaceFreed.run();
-      root.confirmReply(call, reply);
+      effects.confirmReply(call, reply);
     }
   }
 
-  public void startIfNeeded() {
-    if (!isRunning && needsRounds()) {
-      isRunning = true;
-      partition.scope.executeTask(this::startRound);
-    }
+  @Override
+  protected void startRun() {
+    effects.executeTask(this::startRound);
   }
 
-  private boolean needsRounds() {
+  @Override
+  protected boolean hasWork() {
     return isEnabled()
         && partition.getIndex() == 0
         && partition.getQueue().getPartitionIndexLimit() > 1;
@@ -127,8 +126,8 @@ public final class InFlightLimit {
 
   private void startRound() {
     QueueEntry queue = partition.getQueue();
-    isRunning = needsRounds();
-    if (!isRunning) {
+    if (!hasWork()) {
+      finishRun();
       return;
     }
     if (ownQuota.getQueueVersion() == queue.getVersion()) {
@@ -141,7 +140,7 @@ public final class InFlightLimit {
             Collections.nCopies(queue.getPartitionIndexLimit(), QuotaRules.Usage.UNKNOWN));
     confirmedQuotas = new int[queue.getPartitionIndexLimit()];
     // The next owner must know every version under which this one has granted a quota.
-    root.afterCommit(this::startRound);
+    effects.afterCommit(this::startRound);
   }
 
   private void runRound(QueueEntry queue) {
@@ -167,11 +166,11 @@ public final class InFlightLimit {
                 IntStream.range(1, quotas.length).boxed().toList(),
                 quotas.length,
                 (index, onDone) -> sendQuota(index, quotas[index], onDone),
-                () -> partition.scope.scheduleTask(ROUND_PAUSE_MILLIS, this::startRound));
+                () -> effects.scheduleTask(ROUND_PAUSE_MILLIS, this::startRound));
     // An increase may use what this partition's deliveries have freed only tentatively.
     if (IntStream.range(1, quotas.length)
         .anyMatch(index -> quotas[index] > confirmedQuotas[index])) {
-      root.afterCommit(sendQuotas);
+      effects.afterCommit(sendQuotas);
     } else {
       sendQuotas.run();
     }

@@ -10,8 +10,9 @@ import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.TakenMessage;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import dev.wayline.core.task.TaskRules;
@@ -35,7 +36,8 @@ final class KeyAcquirer {
   private static final int RETENTION_DIVISOR = 8;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyClient keys;
   private final Set<Long> openClaimSequences = new HashSet<>();
   private final Map<Long, RetainedLease> retainedBySequence = new HashMap<>();
@@ -49,6 +51,7 @@ final class KeyAcquirer {
   KeyAcquirer(Partition partition, KeyClient keys) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.keys = keys;
     this.window = new AcquisitionWindow(partition.getLimits());
   }
@@ -90,7 +93,7 @@ final class KeyAcquirer {
     if (!retained.dequeue.getOwner().equals(dequeue.getOwner())) {
       assignOwner(message, reply.getToken(), dequeue.getOwner());
     }
-    long endMillis = root.getLoop().getMonotonicMillis() + dequeue.getVisibilityMs();
+    long endMillis = root.getMonotonicMillis() + dequeue.getVisibilityMs();
     callback.accept(new KeyReply(reply, Math.min(retained.grant.endMillis(), endMillis), null));
   }
 
@@ -111,7 +114,8 @@ final class KeyAcquirer {
     }
     // The timer is the loop's, so that it also frees the key after the root has been closed.
     Cancellable timer =
-        root.getLoop()
+        root.getStorage()
+            .loop()
             .schedule(getRetentionMillis(dequeue), () -> releaseLease(task.getSequence()));
     retainedBySequence.put(task.getSequence(), new RetainedLease(task, grant, dequeue, timer));
     root.getMemory().addBytes(keys.getStateBytes(grant));
@@ -126,7 +130,7 @@ final class KeyAcquirer {
   }
 
   /** Tells a key whether its lease was claimed. The commit also fences any earlier term. */
-  void verifyClaim(Call call) {
+  void verifyClaim(CallView call) {
     Command.VerifyClaim query = call.getCommand().getVerifyClaim();
     Holder holder = query.getHolder();
     long sequence = holder.getTask().getSequence();
@@ -134,18 +138,18 @@ final class KeyAcquirer {
     Entry task = partition.findDelivery(sequence);
     if (task != null
         && TaskRules.isDelivery(task.getMessage(), query.getKey(), holder.getToken())) {
-      root.confirmReply(call, Reply.newBuilder().setToken(holder.getToken()).build());
+      effects.confirmReply(call, Reply.newBuilder().setToken(holder.getToken()).build());
     } else if (query.getClaim().getTerm() == root.getTerm()
         && openClaimSequences.contains(sequence)) {
-      call.sendFailure(FailureCode.UNAVAILABLE, "concerns a claim that is in progress");
+      effects.sendFailure(call, FailureCode.UNAVAILABLE, "concerns a claim that is in progress");
     } else {
-      root.confirmReply(call, Reply.getDefaultInstance());
+      effects.confirmReply(call, Reply.getDefaultInstance());
     }
   }
 
   /** A grant can arrive late, when its lease has ended and the key has a newer token and state. */
   private boolean isUsable(RetainedLease retained, Command.Dequeue dequeue) {
-    long remainingMillis = retained.grant.endMillis() - root.getLoop().getMonotonicMillis();
+    long remainingMillis = retained.grant.endMillis() - root.getMonotonicMillis();
     return retained.dequeue.getVisibilityMs() == dequeue.getVisibilityMs()
         && remainingMillis >= dequeue.getVisibilityMs() / 2;
   }
@@ -160,7 +164,7 @@ final class KeyAcquirer {
             .setTask(partition.getTaskId(task.entry()))
             .setDeliveryNonce(root.getDeliveryNonce())
             .setClaim(ClaimId.newBuilder().setTerm(root.getTerm()).setNumber(++lastClaimNumber));
-    long startMillis = root.getLoop().getMonotonicMillis();
+    long startMillis = root.getMonotonicMillis();
     window.recordStart();
     keys.acquireKey(
         task.getKey(),
@@ -170,7 +174,7 @@ final class KeyAcquirer {
             .setPrefetchMs(prefetchMillis)
             .build(),
         grant -> {
-          partition.scope.runTask(() -> recordReply(grant, startMillis));
+          partition.effects.runTask(() -> recordReply(grant, startMillis));
           callback.accept(grant);
         });
   }
@@ -179,13 +183,13 @@ final class KeyAcquirer {
     hasRemoteKeys = grant.localKey() == null;
     boolean hasFailed = grant.reply().hasFailure();
     window.adaptSize(
-        root.getLoop().getMonotonicMillis() - startMillis,
+        root.getMonotonicMillis() - startMillis,
         hasFailed,
         partition.getQueue().getPartitionCount(),
-        root.getStorage().store().isPacingWrites());
+        root.isStorePacingWrites());
     if (hasFailed) {
       // Quick failures would otherwise take the whole backlog into memory.
-      partition.scope.scheduleTask(ClaimRules.RETRY_MILLIS, window::recordEnd);
+      effects.scheduleTask(ClaimRules.RETRY_MILLIS, window::recordEnd);
     } else {
       window.recordEnd();
     }
@@ -212,7 +216,8 @@ final class KeyAcquirer {
     RetainedLease retained = retainedBySequence.remove(sequence);
     if (retained != null) {
       retained.timer.cancel();
-      partition.scope.runTask(() -> root.getMemory().addBytes(-keys.getStateBytes(retained.grant)));
+      partition.effects.runTask(
+          () -> root.getMemory().addBytes(-keys.getStateBytes(retained.grant)));
     }
     return retained;
   }

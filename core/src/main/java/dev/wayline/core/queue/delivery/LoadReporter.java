@@ -11,8 +11,9 @@ import dev.wayline.core.queue.scaling.MatchingRules;
 import dev.wayline.core.queue.scaling.QueueSizer;
 import dev.wayline.core.queue.scaling.SizingRules;
 import dev.wayline.core.queue.storage.Subqueues;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import java.util.List;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,12 @@ public final class LoadReporter {
   private static final int BURST_CALL_COUNT = 512;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final ConsumerQueue consumers;
   private final QueueSizer sizer;
   private PartitionLoad rates = PartitionLoad.getDefaultInstance();
-  private @Nullable Call poll;
+  private @Nullable CallView poll;
 
   private long windowStartMillis;
   private long callCount;
@@ -55,6 +57,7 @@ public final class LoadReporter {
   public LoadReporter(Partition partition, ConsumerQueue consumers, QueueSizer sizer) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.consumers = consumers;
     this.sizer = sizer;
   }
@@ -97,12 +100,12 @@ public final class LoadReporter {
     }
   }
 
-  public void awaitLoad(Call call) {
+  public void awaitLoad(CallView call) {
     answerPoll();
     poll = call;
 
-    root.checkFreshness(call);
-    call.awaitWaitEnd(() -> partition.scope.runTask(this::answerPoll));
+    effects.checkFreshness(call);
+    effects.awaitWaitEnd(call, this::answerPoll);
     call.getCommand().getAwaitLoad().getTransfersList().forEach(consumers::applyTransfer);
     scheduleCheck();
   }
@@ -122,7 +125,7 @@ public final class LoadReporter {
       windowStartMillis = root.getClockMillis();
     }
     isCheckScheduled = true;
-    partition.scope.scheduleTask(
+    effects.scheduleTask(
         rates.getDequeuesPerSecond() > BUSY_DEQUEUES_PER_SECOND
                 || partition.getQueue().getPartitionIndexLimit() <= 1
             ? BUSY_CHECK_MILLIS
@@ -163,13 +166,13 @@ public final class LoadReporter {
   }
 
   private void answerPoll() {
-    Call call = poll;
+    CallView call = poll;
     if (call != null) {
       poll = null;
       // The coordinator polls again, unless it has been lost or finds the whole queue unused.
       nextWakeMillis =
           root.getClockMillis() + (call.getRemainingWaitMillis() > 0 ? WAKE_INTERVAL_MILLIS : 0);
-      call.sendReply(partition.newReply(call).setLoad(measureLoad()).build());
+      effects.sendReply(call, partition.newReply(call).setLoad(measureLoad()).build());
       scheduleCheck();
     }
   }

@@ -8,7 +8,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.MoveRules;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +45,7 @@ final class MessageSearch {
   }
 
   /** Returns whether a round has started since {@code call} arrived, and found no message. */
-  boolean hasFoundNothingFor(Call call) {
+  boolean hasFoundNothingFor(CallView call) {
     return emptyResult != null && call.getMillisUntil(emptyRoundStartMillis) > 0;
   }
 
@@ -62,7 +62,7 @@ final class MessageSearch {
     nextCallbacks.add(callback);
     if (!isRunning) {
       isRunning = true;
-      partition.scope.executeTask(this::startRound);
+      partition.effects.executeTask(this::startRound);
     }
   }
 
@@ -73,14 +73,14 @@ final class MessageSearch {
       return;
     }
     nextCallbacks = new ArrayList<>(0);
-    long startMillis = partition.root.getLoop().getMonotonicMillis();
+    long startMillis = partition.root.getMonotonicMillis();
     Consumer<Reply> finish =
         reply -> {
           if (!reply.hasFailure()) {
             emptyResult = hasMessages(reply) ? null : reply;
             emptyRoundStartMillis = startMillis;
           }
-          partition.scope.scheduleTask(
+          partition.effects.scheduleTask(
               (long) ROUND_MILLIS_PER_PARTITION * partition.getQueue().getPartitionIndexLimit(),
               this::startRound);
           callbacks.forEach(callback -> callback.accept(reply));
@@ -127,8 +127,7 @@ final class MessageSearch {
     partition.sendCommand(
         partition.getRoutes().getRoot(index),
         Command.newBuilder().setGetCounts(query.setIsEstimate(true)).setTimeoutMs(TIMEOUT_MILLIS),
-        // The reply can come from within another partition's task.
-        reply -> partition.scope.executeTask(() -> callback.accept(reply)));
+        callback);
   }
 
   private Reply combineReplies(List<Reply> replies) {

@@ -6,7 +6,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.TakenMessage;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.List;
@@ -20,7 +20,7 @@ final class Prefetcher {
   private static final int RESERVE_DIVISOR = 4;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
   private final KeyClient keys;
   private final KeyAcquirer acquirer;
   private final DeliveryScheduler scheduler;
@@ -58,13 +58,13 @@ final class Prefetcher {
 
   void recordDemand(Command.Dequeue dequeue, List<Entry> claimedRows) {
     if (dequeue.getIsNext() && MessageRules.isTask(claimedRows.getFirst())) {
-      prefetchDepth.recordTasks(claimedRows.size(), root.getLoop().getMonotonicMillis());
+      prefetchDepth.recordTasks(claimedRows.size(), root.getMonotonicMillis());
       setExpectedDequeue(dequeue);
     }
   }
 
   void prefetchTasks() {
-    prefetchUpTo(prefetchDepth.computeDepth(root.getLoop().getMonotonicMillis()));
+    prefetchUpTo(prefetchDepth.computeDepth(root.getMonotonicMillis()));
   }
 
   /**
@@ -74,7 +74,7 @@ final class Prefetcher {
   void startReserving(Command.Dequeue next) {
     if (!isReserving) {
       isReserving = true;
-      root.getStorage().counters().incrementCounter(Counter.STARTED_RESERVES);
+      root.getCounters().incrementCounter(Counter.STARTED_RESERVES);
     }
     setExpectedDequeue(next);
   }
@@ -105,8 +105,8 @@ final class Prefetcher {
     // An open prefetch counts as half, so the lead grows while a busy cluster answers slowly.
     while (Math.ceilDiv(openCount, 2) + scheduler.getReturnedCount() < depth
         && !acquirer.isThrottled()
-        && !root.getStorage().stateMemory().isUnderPressure()
-        && !root.getStorage().store().isPacingWrites()) {
+        && !root.getStateMemory().isUnderPressure()
+        && !root.isStorePacingWrites()) {
       List<TakenMessage> messages = scheduler.takeFromSubqueues(1);
       if (messages.isEmpty()) {
         return;
@@ -119,7 +119,7 @@ final class Prefetcher {
     openCount++;
     Runnable returnTask =
         () ->
-            partition.scope.runTask(
+            partition.effects.runTask(
                 () -> {
                   openCount--;
                   scheduler.returnDelivery(task);
@@ -128,16 +128,16 @@ final class Prefetcher {
       returnTask.run();
     } else if (!keys.tryLoadLocalKey(task.getKey(), returnTask)) {
       Command.Dequeue dequeue = expectedDequeue;
-      root.getStorage().counters().incrementCounter(Counter.PREFETCHED_LEASES);
+      root.getCounters().incrementCounter(Counter.PREFETCHED_LEASES);
       acquirer.acquireAhead(
           dequeue,
           task,
           grant -> {
             acquirer.closeClaim(task);
-            if (partition.scope.isClosed()) {
+            if (partition.effects.isClosed()) {
               acquirer.abandonKey(task, grant);
             }
-            partition.scope.runTask(
+            partition.effects.runTask(
                 () -> {
                   openCount--;
                   grantListener.onGrant(dequeue, task, grant);

@@ -27,10 +27,11 @@ import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.FanOutLimit;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,7 +48,8 @@ public final class Settlement {
   private static final ReceiptResult OK = ReceiptResult.newBuilder().setOk(true).build();
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyClient keys;
   private final DeliveryScheduler scheduler;
   private final Outbox outbox;
@@ -56,16 +58,17 @@ public final class Settlement {
       Partition partition, KeyClient keys, DeliveryScheduler scheduler, Outbox outbox) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.keys = keys;
     this.scheduler = scheduler;
     this.outbox = outbox;
   }
 
-  public void ackMessages(Call call) {
+  public void ackMessages(CallView call) {
     settleDeliveries(call, call.getCommand().getAck(), this::removeAcknowledged);
   }
 
-  public void nackMessages(Call call) {
+  public void nackMessages(CallView call) {
     Command.Settle nack = call.getCommand().getNack();
     settleDeliveries(
         call,
@@ -77,7 +80,7 @@ public final class Settlement {
                     message, nack.getDurationMs(), nack.getReason(), createContext(message))));
   }
 
-  public void extendVisibility(Call call) {
+  public void extendVisibility(CallView call) {
     Command.Settle extend = call.getCommand().getExtend();
     settleDeliveries(
         call,
@@ -118,9 +121,10 @@ public final class Settlement {
         task ->
             MessageRules.isTask(task)
                 && task.getDeadlineMs() != 0
-                && isSelectedKeyRoot.test(partition.sender.getKeyRoot(task.getMessage().getKey()));
+                && isSelectedKeyRoot.test(
+                    root.getTopology().getKeyRoot(task.getMessage().getKey()));
     List<Entry> tasks = partition.listDeliveries().stream().filter(isSelected).toList();
-    partition.scope.scheduleTask(
+    effects.scheduleTask(
         SettlementRules.PROBE_DELAY_MILLIS,
         () ->
             Pipeline.runSteps(
@@ -135,7 +139,7 @@ public final class Settlement {
     keys.queryKey(
         task.getMessage().getKey(),
         Command.newBuilder().setProbeTask(partition.getHolder(task)),
-        partition.scope.guardCallback(
+        effects.guardCallback(
             answer -> {
               onTaskProbed(task, answer.reply());
               onReply.accept(answer.reply());
@@ -147,8 +151,7 @@ public final class Settlement {
     if (task != null) {
       long token = probed.getMessage().getToken();
       Reply admitted =
-          FanOutLimit.tryAdmitFollowUps(
-                  root.getStorage(), reply.getApplyTaskResult().getFollowUps())
+          FanOutLimit.tryAdmitFollowUps(root, reply.getApplyTaskResult().getFollowUps())
               ? reply
               : Outcomes.createFailureReply(
                   FailureCode.OVERLOADED, "The server has no memory for the follow-ups");
@@ -163,7 +166,7 @@ public final class Settlement {
   }
 
   /** Applies {@code action} to each current delivery. */
-  private void settleDeliveries(Call call, Command.Settle request, Consumer<Entry> action) {
+  private void settleDeliveries(CallView call, Command.Settle request, Consumer<Entry> action) {
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(
@@ -187,7 +190,7 @@ public final class Settlement {
                   return result.build();
                 });
     if (outcome != null) {
-      root.confirmReply(call, describeResults(call, request, outcome));
+      effects.confirmReply(call, describeResults(call, request, outcome));
     }
   }
 
@@ -222,7 +225,7 @@ public final class Settlement {
     scheduler.limit.onDeliveryEnded();
   }
 
-  private Reply describeResults(Call call, Command.Settle request, Outcome outcome) {
+  private Reply describeResults(CallView call, Command.Settle request, Outcome outcome) {
     ReceiptsResponse.Builder response = ReceiptsResponse.newBuilder();
     int fencedCount = 0;
     for (int index = 0; index < request.getReceiptsCount(); index++) {
@@ -302,6 +305,6 @@ public final class Settlement {
     partition.groups.endReservations(delivery);
     scheduler.limit.onDeliveryEnded();
     scheduler.unlockUnlessOrdered(delivery);
-    root.requestCommit();
+    effects.requestCommit();
   }
 }

@@ -7,8 +7,9 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +26,8 @@ public final class SpeculativeDequeues {
   private static final long TIMEOUT_MILLIS = 1000;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyClient keys;
   private final ObjIntConsumer<Entry> requeueDelivery;
   private final Map<Long, Runnable> dequeuesByRequestHash = new HashMap<>(0);
@@ -34,27 +36,29 @@ public final class SpeculativeDequeues {
       Partition partition, KeyClient keys, ObjIntConsumer<Entry> requeueDelivery) {
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.keys = keys;
     this.requeueDelivery = requeueDelivery;
   }
 
   /** Runs {@code dequeue} once the completion of {@code call} is confirmed, or else refuses it. */
-  void awaitCompletion(Call call, Runnable dequeue) {
+  void awaitCompletion(CallView call, Runnable dequeue) {
     Command.ConcurrentCompletion completion =
         call.getCommand().getDequeue().getConcurrentCompletion();
     long requestHash = completion.getRequestHash();
     // Only the client's retry, which follows the completion's success, may replay a claim.
     if (root.getDeduplicator().hasRecord(call)) {
-      call.sendFailure(FailureCode.OUTCOME_UNKNOWN, "may have taken messages in another copy");
+      effects.sendFailure(
+          call, FailureCode.OUTCOME_UNKNOWN, "may have taken messages in another copy");
     } else if (partition.findInFlight(completion.getSequence(), completion.getAttempt()) == null
         || dequeuesByRequestHash.putIfAbsent(requestHash, dequeue) != null) {
-      DequeueResponder.refuseAsEarly(call);
+      DequeueResponder.refuseAsEarly(effects, call);
     } else {
-      partition.scope.scheduleTask(
+      effects.scheduleTask(
           TIMEOUT_MILLIS,
           () -> {
             if (dequeuesByRequestHash.remove(requestHash, dequeue)) {
-              DequeueResponder.refuseAsEarly(call);
+              DequeueResponder.refuseAsEarly(effects, call);
             }
           });
     }
@@ -75,7 +79,7 @@ public final class SpeculativeDequeues {
     if (MessageRules.isTask(delivery)) {
       Command.Builder abandon = Command.newBuilder().setAbandonTask(partition.getHolder(delivery));
       // Until the commit, another owner of the partition could still replay the claim.
-      root.afterCommit(() -> keys.queryKey(delivery.getMessage().getKey(), abandon, _ -> {}));
+      effects.afterCommit(() -> keys.queryKey(delivery.getMessage().getKey(), abandon, _ -> {}));
     }
   }
 }

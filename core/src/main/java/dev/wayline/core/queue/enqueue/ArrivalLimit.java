@@ -6,7 +6,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,8 @@ public final class ArrivalLimit {
 
   private final Partition partition;
   private final DeliveryScheduler scheduler;
-  private final Map<Call, Integer> admittedTaskCounts = new LinkedHashMap<>(0);
-  private final SequencedMap<Call, Waiter> waiters = new LinkedHashMap<>(0);
+  private final Map<CallView, Integer> admittedTaskCounts = new LinkedHashMap<>(0);
+  private final SequencedMap<CallView, Waiter> waiters = new LinkedHashMap<>(0);
 
   private int admittedTaskCount;
   private int waitingTaskCount;
@@ -50,7 +50,7 @@ public final class ArrivalLimit {
    * Returns whether {@code call} may store {@code batches} now. Otherwise it fails with {@code
    * OVERLOADED}, or {@code restartCall} runs once it is admitted.
    */
-  public boolean tryAdmitCall(Call call, List<NewBatch> batches, Runnable restartCall) {
+  public boolean tryAdmitCall(CallView call, List<NewBatch> batches, Runnable restartCall) {
     int taskCount = admittedTaskCounts.containsKey(call) ? 0 : countSequencedTasks(batches);
     if (taskCount == 0) {
       return true;
@@ -86,19 +86,20 @@ public final class ArrivalLimit {
         > Math.max(partition.getLimits().stateBytes() / 8, MIN_UNFLUSHED_LIMIT_BYTES);
   }
 
-  private void admitCall(Call call, int taskCount) {
+  private void admitCall(CallView call, int taskCount) {
     admittedTaskCounts.put(call, taskCount);
     admittedTaskCount += taskCount;
   }
 
-  private static void refuseCall(Call call) {
-    call.sendFailure(FailureCode.OVERLOADED, "exceeds the rate of new tasks with ordered_by_key");
+  private void refuseCall(CallView call) {
+    partition.effects.sendFailure(
+        call, FailureCode.OVERLOADED, "exceeds the rate of new tasks with ordered_by_key");
   }
 
   private void schedulePoll() {
     if (!isPolling) {
       isPolling = true;
-      partition.scope.scheduleTask(POLL_MILLIS, this::admitWaiters);
+      partition.effects.scheduleTask(POLL_MILLIS, this::admitWaiters);
     }
   }
 
@@ -107,9 +108,9 @@ public final class ArrivalLimit {
     admittedTaskCounts.keySet().removeIf(call -> !call.isLive());
     admittedTaskCount = admittedTaskCounts.values().stream().mapToInt(Integer::intValue).sum();
     while (!waiters.isEmpty()) {
-      Call call = waiters.sequencedKeySet().getFirst();
+      CallView call = waiters.sequencedKeySet().getFirst();
       if (!hasSpace()
-          && call.getMillisUntil(partition.root.getLoop().getMonotonicMillis()) < MAX_WAIT_MILLIS) {
+          && call.getMillisUntil(partition.root.getMonotonicMillis()) < MAX_WAIT_MILLIS) {
         break;
       }
       Waiter waiter = requireNonNull(waiters.remove(call));
@@ -123,7 +124,7 @@ public final class ArrivalLimit {
     }
     if (!waiters.isEmpty() && needsFlush()) {
       // Only a commit would start one otherwise, and the waiters cause none.
-      partition.root.getCompactor().startFlush();
+      partition.effects.startFlush();
     }
     if (admittedTaskCount + waitingTaskCount > 0) {
       schedulePoll();

@@ -24,9 +24,10 @@ import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.MessageMover;
 import dev.wayline.core.queue.storage.EnqueuedBatches;
 import dev.wayline.core.queue.storage.TakenMessage;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,8 @@ public final class Enqueuer {
   public final BatchAppender appender;
   public final ArrivalLimit arrivalLimit;
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final KeyClient keys;
   private final ConsumerQueue consumers;
   private final LoadReporter load;
@@ -57,24 +59,26 @@ public final class Enqueuer {
       ConsumerQueue consumers,
       LoadReporter load,
       MessageMover mover,
+      ItemStager stager,
       Consumer<QueueEntry> onQueueEntry) {
     this.mover = mover;
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.keys = keys;
     this.consumers = consumers;
     this.load = load;
     this.onQueueEntry = onQueueEntry;
     appender = new BatchAppender(partition, consumers.scheduler, mover);
     arrivalLimit = new ArrivalLimit(partition, consumers.scheduler);
-    stager = new ItemStager(partition);
+    this.stager = stager;
   }
 
   public boolean isIdle() {
     return waitingCallCount == 0 && stager.isIdle() && arrivalLimit.isIdle();
   }
 
-  public void enqueueMessages(Call call) {
+  public void enqueueMessages(CallView call) {
     if (!root.getDeduplicator().isNew(call)) {
       applyOnce(call, () -> Outcomes.ACCEPTED);
       return;
@@ -82,7 +86,7 @@ public final class Enqueuer {
     switch (EnqueueRules.decideEnqueue(
         partition.getRoutes(),
         partition.getIndex(),
-        partition.state.getClosedVersion(),
+        partition.getState().getClosedVersion(),
         load.isOverloaded(),
         call.getCommand().getEnqueue())) {
       case EnqueueRules.Redirect(int targetIndex) -> redirectCall(call, targetIndex);
@@ -97,12 +101,12 @@ public final class Enqueuer {
     return mover.isSplitOnArrival(batch) || (batch.hasMove() && batch.getHasTasks());
   }
 
-  private void redirectCall(Call call, int targetIndex) {
-    root.getStorage().counters().incrementCounter(Counter.ENQUEUE_REDIRECTS);
+  private void redirectCall(CallView call, int targetIndex) {
+    root.getCounters().incrementCounter(Counter.ENQUEUE_REDIRECTS);
     applyOnce(call, () -> Outcome.newBuilder().setRedirectPartition(targetIndex).build());
   }
 
-  private void appendMessages(Call call) {
+  private void appendMessages(CallView call) {
     Command.Enqueue enqueue = call.getCommand().getEnqueue();
     if (!arrivalLimit.tryAdmitCall(call, enqueue.getBatchesList(), () -> enqueueMessages(call))) {
       return;
@@ -137,12 +141,12 @@ public final class Enqueuer {
    *
    * @param excludedGroups null until a duplicate has required a join
    */
-  private void appendUniqueMessages(Call call, @Nullable Set<String> excludedGroups) {
+  private void appendUniqueMessages(CallView call, @Nullable Set<String> excludedGroups) {
     UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
     Consumer<Failure> onFailure =
         failure -> {
           waitingCallCount--;
-          call.sendFailure(failure);
+          effects.sendFailure(call, failure);
         };
     waitingCallCount++;
     ids.selectNewBatches(
@@ -180,7 +184,7 @@ public final class Enqueuer {
   /**
    * Joins the groups of {@code batches} and reports whether they are open, or fails {@code call}.
    */
-  public void joinGroups(Call call, List<NewBatch> batches, Consumer<Outcome> onJoined) {
+  public void joinGroups(CallView call, List<NewBatch> batches, Consumer<Outcome> onJoined) {
     waitingCallCount++;
     partition.groups.joinGroups(
         GroupAccounting.listGroups(batches),
@@ -190,12 +194,12 @@ public final class Enqueuer {
         },
         failure -> {
           waitingCallCount--;
-          call.sendFailure(failure);
+          effects.sendFailure(call, failure);
         });
   }
 
   /** Returns false if no join is needed. Otherwise the enqueue starts again after it. */
-  private boolean tryStartJoin(Call call, List<NewBatch> batches) {
+  private boolean tryStartJoin(CallView call, List<NewBatch> batches) {
     if (hasJoinedGroups(batches)) {
       return false;
     }
@@ -215,7 +219,7 @@ public final class Enqueuer {
   /**
    * Runs {@code append}, which stores {@code batches}, unless one of their groups has been closed.
    */
-  private void addOnce(Call call, List<NewBatch> batches, Supplier<Outcome> append) {
+  private void addOnce(CallView call, List<NewBatch> batches, Supplier<Outcome> append) {
     applyOnce(
         call,
         () ->
@@ -228,33 +232,33 @@ public final class Enqueuer {
    * Gets a catalog entry whose index limit covers the partition, or fails {@code call}. Only new
    * messages create a deleted queue again; moved ones do not.
    */
-  public void openPartition(String queue, boolean hasNewMessages, Call call, Runnable onOpened) {
-    if (partition.state.getClosedVersion() > 0) {
-      root.getStorage().counters().incrementCounter(Counter.PARTITION_REOPENS);
+  public void openPartition(
+      String queue, boolean hasNewMessages, CallView call, Runnable onOpened) {
+    if (partition.getState().getClosedVersion() > 0) {
+      root.getCounters().incrementCounter(Counter.PARTITION_REOPENS);
     }
     waitingCallCount++;
     Command.Builder command =
         Command.newBuilder().setQueue(partition.getQueue().toBuilder().setName(queue));
-    partition.sender.sendCommand(
+    effects.sendCommand(
         RootId.CATALOG,
         hasNewMessages
             ? command.setOpenPartition(partition.getIndex())
             : command.setExtendIndexLimit(partition.getIndex()),
-        partition.scope.guardCallback(
-            reply -> {
-              waitingCallCount--;
-              if (reply.hasFailure()) {
-                call.sendFailure(reply.getFailure());
-              } else {
-                onQueueEntry.accept(reply.getQueues(0));
-                onOpened.run();
-              }
-            }));
+        reply -> {
+          waitingCallCount--;
+          if (reply.hasFailure()) {
+            effects.sendFailure(call, reply.getFailure());
+          } else {
+            onQueueEntry.accept(reply.getQueues(0));
+            onOpened.run();
+          }
+        });
   }
 
   /** Stages batches if the layout has items. Null means that the caller must start again. */
   public void locateBatches(
-      Call call, List<NewBatch> batches, Consumer<@Nullable List<LocatedBatch>> callback) {
+      CallView call, List<NewBatch> batches, Consumer<@Nullable List<LocatedBatch>> callback) {
 
     if (partition.getRoutes().isPacked() || Iterables.any(batches, this::isPartOfSplit)) {
       callback.accept(LocatedBatch.listInline(batches));
@@ -282,7 +286,7 @@ public final class Enqueuer {
   }
 
   /** Acquires a single task's key for an idle consumer, while the task's item is being written. */
-  private boolean tryClaimWhileStaging(Call call) {
+  private boolean tryClaimWhileStaging(CallView call) {
     Command.Enqueue enqueue = call.getCommand().getEnqueue();
     NewBatch batch = enqueue.getBatches(0);
     boolean isEligible =
@@ -294,7 +298,7 @@ public final class Enqueuer {
             && !QueueRoutes.hasOnePartition(partition.getQueue().getSettings())
             && !consumers.claimer.isThrottled()
             && !consumers.scheduler.blocked.isBusy(enqueue.getCommonKey());
-    Call consumer = isEligible ? consumers.pollIdleWaiter() : null;
+    CallView consumer = isEligible ? consumers.pollIdleWaiter() : null;
     if (consumer == null) {
       return false;
     }
@@ -338,10 +342,10 @@ public final class Enqueuer {
     return true;
   }
 
-  private void applyOnce(Call call, Supplier<Outcome> rule) {
+  private void applyOnce(CallView call, Supplier<Outcome> rule) {
     Outcome outcome = root.getDeduplicator().applyOnce(call, rule);
     if (outcome != null) {
-      root.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
+      effects.confirmReply(call, partition.newReply(call).setOutcome(outcome).build());
     }
   }
 }

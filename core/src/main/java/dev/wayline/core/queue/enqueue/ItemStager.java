@@ -10,14 +10,15 @@ import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.EnqueuedBatches;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that arrive together as item objects, before they are published. */
-final class ItemStager {
+public final class ItemStager {
   private static final int MAX_ITEM_BYTES = 2 << 20;
 
   /** More writes would wait in the store client, where they delay commits and time out. */
@@ -29,6 +30,7 @@ final class ItemStager {
    */
   private static final long GROUPING_MILLIS = 20;
 
+  private final Root root;
   private final Partition partition;
 
   private List<Arrival> waiting = new ArrayList<>();
@@ -43,7 +45,7 @@ final class ItemStager {
   }
 
   private record Arrival(
-      Call call,
+      CallView call,
       List<NewBatch> batches,
       List<LocatedBatch> stagedBatches,
       Consumer<@Nullable List<LocatedBatch>> callback) {
@@ -53,7 +55,8 @@ final class ItemStager {
     }
   }
 
-  ItemStager(Partition partition) {
+  public ItemStager(Root root, Partition partition) {
+    this.root = root;
     this.partition = partition;
   }
 
@@ -65,7 +68,7 @@ final class ItemStager {
    * Reports where the batches are, or null if they were not staged. A failure also ends the call.
    */
   void stageBatches(
-      Call call, List<NewBatch> batches, Consumer<@Nullable List<LocatedBatch>> callback) {
+      CallView call, List<NewBatch> batches, Consumer<@Nullable List<LocatedBatch>> callback) {
     waiting.add(new Arrival(call, batches, new ArrayList<>(batches.size()), callback));
     if (inFlightCount == 0 || call.getCommand().hasEnqueue()) {
       scheduleStaging(inFlightCount == 0 && call.getCommand().hasEnqueue() ? 0 : GROUPING_MILLIS);
@@ -75,8 +78,8 @@ final class ItemStager {
   private void scheduleStaging(long delayMillis) {
     if (!isScheduled) {
       isScheduled = true;
-      partition.scope.scheduleTask(
-          delayMillis + partition.root.getStorage().store().getBatchDelayMillis(),
+      partition.effects.scheduleTask(
+          delayMillis + root.getStorage().store().getBatchDelayMillis(),
           () -> {
             isScheduled = false;
             stageWaiting();
@@ -112,9 +115,10 @@ final class ItemStager {
                 }),
         () -> {
           boolean isStaged =
-              objects.stream().filter(partition.root.getStager()::tryAdopt).count() == items.size();
+              objects.stream().filter(root.getStager()::tryAdopt).count() == items.size();
           if (!failures.isEmpty()) {
-            arrivals.forEach(arrival -> arrival.call().sendFailure(failures.getFirst()));
+            arrivals.forEach(
+                arrival -> partition.effects.sendFailure(arrival.call(), failures.getFirst()));
           }
           arrivals.forEach(
               arrival -> arrival.callback.accept(isStaged ? arrival.stagedBatches : null));
@@ -153,10 +157,10 @@ final class ItemStager {
   }
 
   private void writeItem(Item item, Consumer<DataObject> onWritten, Consumer<Failure> onFailure) {
-    DataObject object = partition.root.getStager().createObject(item.byteCount);
+    DataObject object = root.getStager().createObject(item.byteCount);
     item.locationSetters.forEach(setter -> setter.accept(object));
     ByteString body = Envelope.encodeObject(Envelope.Kind.ITEM, item.payloads);
-    partition.root.getStorage().reader().addToCache(object, body);
-    partition.root.getStager().writeObject(object, body, () -> onWritten.accept(object), onFailure);
+    root.getStorage().reader().addToCache(object, body);
+    root.getStager().writeObject(object, body, () -> onWritten.accept(object), onFailure);
   }
 }

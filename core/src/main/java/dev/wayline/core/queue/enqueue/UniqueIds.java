@@ -15,7 +15,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.queue.partition.GroupAccounting;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.retention.RetainedRows;
-import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.BitSet;
@@ -45,15 +45,15 @@ final class UniqueIds {
     this.retained = partition.retained;
     this.prefix = partition.getRowPrefix(RowKind.UNIQUE_ID);
     this.enqueue = enqueue;
-    this.counters = partition.root.getStorage().counters();
-    this.featureLevel = partition.root.getStorage().featureLevel();
+    this.counters = partition.root.getCounters();
+    this.featureLevel = partition.root.getFeatureLevel();
     this.accounting = partition.groups;
     this.messageGroups = UniqueIdRules.listGroups(enqueue.getBatchesList());
   }
 
   /** Reports the messages that are no duplicates. They must be stored within {@code onBatches}. */
   void selectNewBatches(
-      Call call, Consumer<List<NewBatch>> onBatches, Consumer<Failure> onFailure) {
+      CallView call, Consumer<List<NewBatch>> onBatches, Consumer<Failure> onFailure) {
     retained.loadRows(
         Lists.transform(enqueue.getUniqueIdsList(), this::toRowKey),
         call::isLive,

@@ -2,7 +2,6 @@ package dev.wayline.core.queue.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.objectstore.Digests.Digest;
@@ -23,9 +22,8 @@ import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.PriorityRules;
 import dev.wayline.core.queue.storage.SubqueueContext;
 import dev.wayline.core.retention.RetainedRows;
-import dev.wayline.core.runtime.Call;
-import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.CallView;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.HashMap;
@@ -46,7 +44,6 @@ public final class Partition extends SubqueueContext implements HostPartition {
    */
   private static final long SPLIT_ROW_MEMORY_BYTES = 650;
 
-  public final CommandSender sender;
   public final GroupAccounting groups;
   public final RetainedRows retained;
   public final UnsentDeliveries unsent = new UnsentDeliveries();
@@ -66,15 +63,14 @@ public final class Partition extends SubqueueContext implements HostPartition {
   private final int[] unclaimedCounts = new int[PriorityRules.HIGHEST_FIRST.size()];
 
   public Partition(
-      Root root,
-      CommandSender sender,
+      RootView root,
       GroupCountsTable groupCountsTable,
       RetainedRows retained,
       Digest digest,
       PartitionState stored,
       Runnable onChange) {
     super(root, digest, stored, onChange);
-    this.sender = sender;
+
     this.retained = retained;
 
     deliveryPrefix = RowKind.DELIVERY.toKey().withDigest(digest);
@@ -84,18 +80,8 @@ public final class Partition extends SubqueueContext implements HostPartition {
   }
 
   @Override
-  public Root getRoot() {
+  public RootView getRoot() {
     return root;
-  }
-
-  @Override
-  public TaskScope getScope() {
-    return scope;
-  }
-
-  @Override
-  public CommandSender getSender() {
-    return sender;
   }
 
   @Override
@@ -127,23 +113,22 @@ public final class Partition extends SubqueueContext implements HostPartition {
       return false;
     }
     if (queue.getSettings().getOrderedByKey() && !getQueue().getSettings().getOrderedByKey()) {
-      state.setLastUnorderedSequence(state.getLastSequence());
+      editState().setLastUnorderedSequence(getState().getLastSequence());
     }
     routes = routes.withEntry(queue);
     reference = routes.getPartition(routes.getIndexIn(root.getId()));
-    state.setQueue(queue);
-    if (queue.getVersion() >= state.getPendingIndexLimit().getVersion()) {
-      state.clearPendingIndexLimit();
+    editState().setQueue(queue);
+    if (queue.getVersion() >= getState().getPendingIndexLimit().getVersion()) {
+      editState().clearPendingIndexLimit();
     }
-    markChanged();
+
     return true;
   }
 
   public void updatePendingIndexLimit(PendingIndexLimit pending) {
     if (pending.getVersion()
-        > Math.max(getQueue().getVersion(), state.getPendingIndexLimit().getVersion())) {
-      state.setPendingIndexLimit(pending);
-      markChanged();
+        > Math.max(getQueue().getVersion(), getState().getPendingIndexLimit().getVersion())) {
+      editState().setPendingIndexLimit(pending);
     }
   }
 
@@ -152,17 +137,17 @@ public final class Partition extends SubqueueContext implements HostPartition {
     // A pending index limit can be from before a change of layout.
     return Math.max(
         getQueue().getPartitionIndexLimit(),
-        Math.min(state.getPendingIndexLimit().getPartitionIndexLimit(), routes.getMaxCount()));
+        Math.min(getState().getPendingIndexLimit().getPartitionIndexLimit(), routes.getMaxCount()));
   }
 
   /** Returns whether the partition may store a new message. */
   public boolean isOpen() {
     return !getQueue().getDeleted()
-        && EnqueueRules.isInIndexLimit(getQueue(), getIndex(), state.getClosedVersion());
+        && EnqueueRules.isInIndexLimit(getQueue(), getIndex(), getState().getClosedVersion());
   }
 
   public boolean mayStore(List<NewBatch> batches) {
-    return EnqueueRules.mayStore(getQueue(), getIndex(), state.getClosedVersion(), batches);
+    return EnqueueRules.mayStore(getQueue(), getIndex(), getState().getClosedVersion(), batches);
   }
 
   public boolean isRetired() {
@@ -170,7 +155,7 @@ public final class Partition extends SubqueueContext implements HostPartition {
   }
 
   /** Starts a reply that updates the sender's catalog entry. */
-  public Reply.Builder newReply(Call call) {
+  public Reply.Builder newReply(CallView call) {
     Reply.Builder reply = Reply.newBuilder();
     return getQueue().getVersion() > call.getCommand().getQueue().getVersion()
         ? reply.addQueues(getQueue())
@@ -179,15 +164,14 @@ public final class Partition extends SubqueueContext implements HostPartition {
 
   @Override
   public void sendCommand(RootId destination, Command.Builder command, Consumer<Reply> callback) {
-    command.setQueue(getQueue());
-    scope.startPoll(onReply -> sender.sendCommand(destination, command, onReply), callback);
+    effects.startPoll(destination, command.setQueue(getQueue()), callback);
   }
 
   /** Returns the first of {@code count} new sequence numbers. */
   public long allocateSequences(int count) {
-    long firstSequence = Math.max(state.getLastSequence(), root.getTimeFloor()) + 1;
-    state.setLastSequence(firstSequence + count - 1);
-    markChanged();
+    long firstSequence = Math.max(getState().getLastSequence(), root.getTimeFloor()) + 1;
+    editState().setLastSequence(firstSequence + count - 1);
+
     return firstSequence;
   }
 

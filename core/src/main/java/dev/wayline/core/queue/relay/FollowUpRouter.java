@@ -12,8 +12,7 @@ import dev.wayline.core.proto.NewBatches;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.queue.scaling.SizingRules;
 import dev.wayline.core.queue.storage.EnqueuedBatches;
-import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,8 @@ final class FollowUpRouter {
   /** A source keeps one destination for this long, so that its relays are few and large. */
   private static final long ROTATION_MILLIS = 1000;
 
-  private final Root root;
-  private final CommandSender sender;
+  private final RootView root;
+
   private final QueueDirectory directory;
 
   /** Receives a serialized {@link NewBatches} for one partition. */
@@ -37,9 +36,9 @@ final class FollowUpRouter {
         QueueRoutes routes, int partitionIndex, ByteString batches, int messageCount);
   }
 
-  FollowUpRouter(Root root, CommandSender sender, QueueDirectory directory) {
+  FollowUpRouter(RootView root, QueueDirectory directory) {
     this.root = root;
-    this.sender = sender;
+
     this.directory = directory;
   }
 
@@ -57,8 +56,7 @@ final class FollowUpRouter {
     List<NewBatch> batches =
         routes.isInEveryShard()
                 || (count > 1
-                    && batch.getMessageCount()
-                        >= SizingRules.getLargeBatchCount(root.getStorage().config().limits()))
+                    && batch.getMessageCount() >= SizingRules.getLargeBatchCount(root.getLimits()))
             ? Envelope.parseVerified(batch.getBatches(), NewBatches.parser()).getBatchesList()
             : List.of();
     if (!Iterables.any(batches, NewBatch::getHasTasks)) {
@@ -69,7 +67,7 @@ final class FollowUpRouter {
     for (NewMessage message : EnqueuedBatches.decodeMessages(batches)) {
       messagesByIndex
           .computeIfAbsent(
-              PartitionLocality.selectIndex(sender, routes, index, message.getKey()),
+              PartitionLocality.selectIndex(root.getTopology(), routes, index, message.getKey()),
               _ -> new ArrayList<>())
           .add(message);
     }

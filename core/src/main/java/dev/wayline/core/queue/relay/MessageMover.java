@@ -16,7 +16,9 @@ import dev.wayline.core.queue.scaling.SizingRules;
 import dev.wayline.core.queue.storage.SubqueueCursor;
 import dev.wayline.core.queue.storage.SubqueueKind;
 import dev.wayline.core.queue.storage.Subqueues;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.BackgroundJob;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.TreeReader;
@@ -36,26 +38,24 @@ import org.jspecify.annotations.Nullable;
  * <p>A consumer or a purge can take a batch while its payload is being read. So the rows are
  * scanned again, and only those that are still there move.
  */
-public final class MessageMover {
+public final class MessageMover extends BackgroundJob {
   /** Bounds the concurrent reads of one step to several hundred. */
   private static final int BLOCKS_PER_STEP = 2;
 
   private final Partition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Supplier<Subqueues> subqueues;
   private final Outbox outbox;
   private int nextPlainIndex;
-  private boolean isSpreading;
 
   public MessageMover(Partition partition, Supplier<Subqueues> subqueues, Outbox outbox) {
+    super(partition.jobs);
     this.partition = partition;
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.subqueues = subqueues;
     this.outbox = outbox;
-  }
-
-  public boolean isSpreading() {
-    return isSpreading;
   }
 
   public boolean isSplitOnArrival(NewBatch batch) {
@@ -98,42 +98,44 @@ public final class MessageMover {
     totals.clearReceived().addAllReceived(received);
   }
 
-  /** Starts or resumes the spreading of stored batches, if the partition count calls for it. */
-  public void startIfNeeded() {
+  @Override
+  protected boolean hasWork() {
+    return !partition.getState().getSpreadFrom().isEmpty();
+  }
 
+  @Override
+  protected void startRun() {
+    effects.afterCommit(this::readNextBatches);
+  }
+
+  /** Marks the stored batches for spreading, if the partition count calls for it. */
+  public void planSpreading() {
     int count = partition.getQueue().getPartitionCount();
-    boolean hasGrown =
-        MoveRules.needsSpreading(partition.getRoutes(), partition.state.getSpreadCount());
-    if (hasGrown || count < partition.state.getSpreadCount()) {
-      partition.state.setSpreadCount(count);
-      partition.markChanged();
+    int spreadCount = partition.getState().getSpreadCount();
+    boolean hasGrown = MoveRules.needsSpreading(partition.getRoutes(), spreadCount);
+    if (hasGrown || count < spreadCount) {
+      partition.editState().setSpreadCount(count);
     }
     if (hasGrown
         && subqueues.get().countWaiting()
             >= SizingRules.getLargeBatchCount(partition.getLimits())) {
       spreadFrom(getPrefix(SubqueueKind.FRESH));
     }
-    if (!isSpreading && !partition.state.getSpreadFrom().isEmpty()) {
-      isSpreading = true;
-      root.afterCommit(this::readNextBatches);
-    }
   }
 
   private boolean hasOutboxSpace() {
     return outbox.getMoveBytes()
-        <= (root.getStorage().stateMemory().isUnderPressure()
-            ? 0
-            : partition.getLimits().segmentBytes());
+        <= (root.getStateMemory().isUnderPressure() ? 0 : partition.getLimits().segmentBytes());
   }
 
   private void spreadFrom(RowKey key) {
-    if (partition.state.getSpreadFrom().isEmpty() || key.isBefore(getSpreadStart())) {
-      partition.state.setSpreadFrom(key.getSuffixAfter(partition.getSubqueuePrefix()));
+    if (partition.getState().getSpreadFrom().isEmpty() || key.isBefore(getSpreadStart())) {
+      partition.editState().setSpreadFrom(key.getSuffixAfter(partition.getSubqueuePrefix()));
     }
   }
 
   private RowKey getSpreadStart() {
-    return partition.getSubqueuePrefix().withBytes(partition.state.getSpreadFrom());
+    return partition.getSubqueuePrefix().withBytes(partition.getState().getSpreadFrom());
   }
 
   private RowKey getPrefix(SubqueueKind kind) {
@@ -149,19 +151,20 @@ public final class MessageMover {
                 getPrefix(SubqueueKind.DELAYED).getPrefixEnd(),
                 BLOCKS_PER_STEP * partition.getLimits().blockBytes()),
         page -> {
-          isSpreading = hasOutboxSpace();
-          if (isSpreading) {
+          if (hasOutboxSpace()) {
             onPage.accept(page);
+          } else {
+            finishRun();
           }
         },
-        _ -> isSpreading = false);
+        _ -> finishRun());
   }
 
   private void readNextBatches() {
     scanRows(
         page -> {
           MemoryPool.Reservation reservation =
-              root.getStorage().stateMemory().getReplyPool().openReservation();
+              root.getStateMemory().getReplyPool().openReservation();
           List<Row> rows = new ArrayList<>();
           long byteCount = 0;
           for (Row row : listMovable(page)) {
@@ -182,12 +185,12 @@ public final class MessageMover {
                       payloads.put(row.getKey(), data);
                       onRead.accept(row);
                     };
-                root.readPayload(
+                effects.readPayload(
                     row.getEntry().getPayload(), onData, _ -> onData.accept(ByteString.EMPTY));
               },
               _ -> {
                 reservation.releaseAll();
-                partition.scope.runTask(() -> scanRows(present -> moveBatches(present, payloads)));
+                effects.executeTask(() -> scanRows(present -> moveBatches(present, payloads)));
               },
               _ -> {});
         });
@@ -220,7 +223,7 @@ public final class MessageMover {
         case MoveRules.Split split -> {
           subqueues.get().replaceBatch(row.getKey(), row.getEntry(), split.remainder());
           sendBatches(split.batchesByPartition());
-          root.getStorage().counters().incrementCounter(Counter.SPREAD_RUNS);
+          root.getCounters().incrementCounter(Counter.SPREAD_RUNS);
         }
       }
     }
@@ -233,19 +236,22 @@ public final class MessageMover {
     return MoveRules.splitEnqueuedBatch(
         routes,
         partition.getIndex(),
-        key -> PartitionLocality.selectIndex(partition.sender, routes, plainSelector, key),
+        key -> PartitionLocality.selectIndex(root.getTopology(), routes, plainSelector, key),
         batch,
         data);
   }
 
   private void finishStep(@Nullable RowKey next) {
-    partition.state.setSpreadFrom(
-        next == null ? ByteString.EMPTY : next.getSuffixAfter(partition.getSubqueuePrefix()));
-    partition.markChanged();
-    root.requestCommit();
-    isSpreading = next != null;
-    if (isSpreading) {
-      root.afterCommit(
+    partition
+        .editState()
+        .setSpreadFrom(
+            next == null ? ByteString.EMPTY : next.getSuffixAfter(partition.getSubqueuePrefix()));
+
+    effects.requestCommit();
+    if (next == null) {
+      finishRun();
+    } else {
+      effects.afterCommit(
           () ->
               outbox.awaitMoves(
                   partition.getReference().getHigh(), () -> true, this::readNextBatches));
@@ -268,16 +274,13 @@ public final class MessageMover {
                   totals.getSentList(), index, batch.getMessageCount(), root.getNumberFloor());
           totals.clearSent().addAllSent(sent);
           partition.groups.countEvent(batch.getTraits(), GroupEvent.MOVED, batch.getMessageCount());
-          root.getStorage()
-              .counters()
-              .addToCounter(Counter.MOVED_MESSAGES, batch.getMessageCount());
+          root.getCounters().addToCounter(Counter.MOVED_MESSAGES, batch.getMessageCount());
         });
-    partition.markChanged();
   }
 
   private MoveTotals.Builder getTotals(Move move) {
     return move.getDueWallMs() == 0
-        ? partition.state.getReadyMovesBuilder()
-        : partition.state.getDelayedMovesBuilder();
+        ? partition.editState().getReadyMovesBuilder()
+        : partition.editState().getDelayedMovesBuilder();
   }
 }

@@ -7,9 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Join;
-import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Envelope;
@@ -26,8 +24,8 @@ import dev.wayline.core.proto.Outgoing;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
-import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -62,9 +60,10 @@ public final class Outbox {
 
   private static final long SHARED_CHANNEL = 0;
 
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Table table;
-  private final CommandSender sender;
+
   private final QueueDirectory directory;
   private final FollowUpRouter router;
   private final BiPredicate<QueueRoutes, ByteString> localPartitions;
@@ -102,16 +101,16 @@ public final class Outbox {
 
   /** Creates an outbox that first offers the batches for this root to {@code localPartitions}. */
   public Outbox(
-      Root root,
-      CommandSender sender,
+      RootView root,
       QueueDirectory directory,
       BiPredicate<QueueRoutes, ByteString> localPartitions) {
     this.root = root;
+    this.effects = root.getEffects();
     this.table = root.getTable();
-    this.sender = sender;
+
     this.directory = directory;
     this.localPartitions = localPartitions;
-    router = new FollowUpRouter(root, sender, directory);
+    router = new FollowUpRouter(root, directory);
     Entry counter = table.getResident(COUNTER_KEY);
     lastNumber = Math.max(root.getNumberFloor(), counter == null ? 0 : counter.getOutgoingNumber());
   }
@@ -212,7 +211,7 @@ public final class Outbox {
       List<RowKey> rows = uncommittedRows;
       uncommittedRows = new ArrayList<>();
       table.putResident(COUNTER_KEY, Entry.newBuilder().setOutgoingNumber(lastNumber).build());
-      root.afterCommit(() -> relayCommitted(rows));
+      effects.afterCommit(() -> relayCommitted(rows));
     }
   }
 
@@ -287,8 +286,7 @@ public final class Outbox {
           startRelay(destination, Lists.transform(numbers, Outbox::toRowKey));
       case RelayQueue.Pause(long delayMillis) ->
           pauseTimers.put(
-              destination,
-              root.getScope().scheduleTask(delayMillis, () -> pollRelayQueue(destination)));
+              destination, effects.scheduleTask(delayMillis, () -> pollRelayQueue(destination)));
       case RelayQueue.AwaitReply() -> {}
       case RelayQueue.Finish() -> relayQueues.remove(destination);
     }
@@ -313,8 +311,7 @@ public final class Outbox {
     return destination.root.kind() == RootRef.Kind.SHARD
         ? RelayQueue.INTERVAL_MILLIS
         : RelayQueue.computeAlignedIntervalMillis(
-            root.getStorage().clusterClock().getTimeMillis(root.getLoop())
-                + destination.root.hashCode());
+            root.getClusterTimeMillis() + destination.root.hashCode());
   }
 
   /** Shards are always loaded, so only the relays to other roots are limited. */
@@ -346,15 +343,14 @@ public final class Outbox {
       sendRows(destination, rows, failureCount, () -> {});
       return;
     }
-    MemoryPool.Reservation reservation =
-        root.getStorage().stateMemory().getRelayPool().openReservation();
+    MemoryPool.Reservation reservation = root.getStateMemory().getRelayPool().openReservation();
     // One relay may exceed the pool, so that smaller ones cannot starve it.
-    if (root.getScope().isClosed() || !reservation.tryGrowTo(1, 1)) {
+    if (!reservation.tryGrowTo(1, 1)) {
       scheduleRelay(destination, rows, /* failureCount= */ 1);
       return;
     }
     reservation.addBytes(byteCount);
-    Cancellable closeListener = root.getScope().addCloseListener(reservation::releaseAll);
+    Cancellable closeListener = effects.addCloseListener(reservation::releaseAll);
     sendRows(
         destination,
         rows,
@@ -366,16 +362,13 @@ public final class Outbox {
   }
 
   private void scheduleRelay(Destination destination, List<RowKey> rows, int failureCount) {
-    TaskScope scope = root.getScope();
-    Backoff.scheduleRetry(
-        root.getLoop(),
-        failureCount + 2,
-        () -> scope.runTask(() -> relayRows(destination, rows, failureCount)));
+
+    effects.scheduleRetry(failureCount + 2, () -> relayRows(destination, rows, failureCount));
   }
 
   private void sendRows(
       Destination destination, List<RowKey> rows, int failureCount, Runnable releaseMemory) {
-    TaskScope scope = root.getScope();
+
     Runnable retry =
         () -> {
           releaseMemory.run();
@@ -398,7 +391,7 @@ public final class Outbox {
         rows,
         this::readPart,
         parts ->
-            sender.sendCommand(
+            effects.sendCommand(
                 destination.root,
                 Command.newBuilder()
                     .setRelay(
@@ -406,7 +399,7 @@ public final class Outbox {
                             .setSource(root.getId().toRef())
                             .setChannel(destination.channel)
                             .addAllParts(parts)),
-                scope.guardCallback(onReply)),
+                onReply),
         _ -> retry.run());
   }
 
@@ -419,7 +412,7 @@ public final class Outbox {
             .setNumber(key.getLastLong())
             .setQueue(queue)
             .setKnownQueueVersion(directory.getRoutes(queue).entry().getVersion());
-    root.readPayload(
+    effects.readPayload(
         entry.getPayload(), batches -> onPart.accept(part.setBatches(batches).build()), onFailure);
   }
 
@@ -427,7 +420,7 @@ public final class Outbox {
     Entry entry = getEntry(key);
     table.removeResident(key);
     if (entry.getOutgoing().getIsMove()) {
-      moves.removeRow(key.getLastLong(), entry).forEach(root.getScope()::executeTask);
+      moves.removeRow(key.getLastLong(), entry).forEach(effects::executeTask);
     } else {
       countMessages(entry.getOutgoing(), -1);
     }

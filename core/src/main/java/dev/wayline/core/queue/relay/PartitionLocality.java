@@ -3,7 +3,7 @@ package dev.wayline.core.queue.relay;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.runtime.CommandSender;
+import dev.wayline.core.runtime.Topology;
 
 /**
  * Selects partitions that share a server with a key or a client, which saves forwards. Owners
@@ -24,13 +24,13 @@ public final class PartitionLocality {
    * address} if the queue has enough partitions. {@code seed} chooses among them.
    */
   public static int computeSelector(
-      CommandSender sender, QueueRoutes routes, String address, long seed) {
+      Topology topology, QueueRoutes routes, String address, long seed) {
     int partitionCount = routes.entry().getPartitionCount();
-    int serverCount = sender.getServerCount();
+    int serverCount = topology.getServerCount();
     if (partitionCount >= MIN_PARTITIONS_PER_SERVER * serverCount) {
       for (int draw = 0; draw < MAX_DRAW_COUNT * serverCount; draw++) {
         int index = Math.floorMod(Digests.mixBits(seed + draw), partitionCount);
-        if (sender.getOwnerAddress(routes.getRoot(index)).equals(address)) {
+        if (topology.getOwnerAddress(routes.getRoot(index)).equals(address)) {
           return index;
         }
       }
@@ -42,13 +42,14 @@ public final class PartitionLocality {
    * Returns the partition for a task of {@code key}: in its shard, or on its root's server. For an
    * empty {@code key}, {@code plainSelector} decides.
    */
-  static int selectIndex(CommandSender sender, QueueRoutes routes, int plainSelector, String key) {
+  static int selectIndex(Topology topology, QueueRoutes routes, int plainSelector, String key) {
     int partitionCount = routes.entry().getPartitionCount();
     if (key.isEmpty() || routes.isPacked()) {
       return routes.selectIndex(partitionCount, plainSelector, key);
     }
-    RootId keyRoot = sender.getKeyRoot(key);
-    int selector = computeSelector(sender, routes, sender.getOwnerAddress(keyRoot), keyRoot.low());
+    RootId keyRoot = topology.getKeyRoot(key);
+    int selector =
+        computeSelector(topology, routes, topology.getOwnerAddress(keyRoot), keyRoot.low());
     return routes.selectIndex(partitionCount, selector, "");
   }
 }

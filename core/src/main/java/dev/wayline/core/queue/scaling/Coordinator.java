@@ -9,7 +9,8 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.queue.scaling.MatchingRules.Move;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ public final class Coordinator {
   private static final long TRANSFER_MILLIS = 300;
 
   private final HostPartition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final QueueSizer sizer;
   private final Consumer<QueueEntry> onQueueEntry;
   private final List<Member> members = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class Coordinator {
     this.sizer = sizer;
     this.partition = partition;
     this.root = partition.getRoot();
+    this.effects = root.getEffects();
     this.onQueueEntry = onQueueEntry;
   }
 
@@ -103,7 +106,7 @@ public final class Coordinator {
     if (!isTicking) {
       isTicking = true;
       sizer.restartShrinkDelay();
-      partition.getScope().scheduleTask(TICK_MILLIS, this::runTick);
+      effects.scheduleTask(TICK_MILLIS, this::runTick);
     }
   }
 
@@ -114,13 +117,10 @@ public final class Coordinator {
         MatchingRules.moveBusyConsumers(
             Lists.transform(members, Member::getLoadToMatch),
             Lists.transform(members, member -> member.lastDeliveryMillis),
-            root.getLoop().getRandom());
+            root.getRandom());
     moves =
         PriorityMatchingRules.addPriorityMoves(
-            loads,
-            moves,
-            partition.getQueue().getInitialPartitionCount(),
-            root.getLoop().getRandom());
+            loads, moves, partition.getQueue().getInitialPartitionCount(), root.getRandom());
     applyMoves(moves);
     isTicking =
         sizer.isOversized()
@@ -129,7 +129,7 @@ public final class Coordinator {
             || loads.stream()
                 .anyMatch(load -> load.getWorkPerSecond() + load.getDequeuesPerSecond() != 0);
     if (isTicking) {
-      partition.getScope().scheduleTask(TICK_MILLIS, this::runTick);
+      effects.scheduleTask(TICK_MILLIS, this::runTick);
     }
   }
 
@@ -192,33 +192,28 @@ public final class Coordinator {
             }
             scheduleMatch();
           }
-          // The reply can come from within another partition's task.
-          if (reply.getQueuesCount() > 0) {
-            partition.getScope().executeTask(() -> acceptEntries(reply));
-          }
+          acceptEntries(reply);
         });
   }
 
   private void pollLater(int index, Member member, long delayMillis) {
     long pollNumber = ++member.pollNumber;
     member.isPolled = true;
-    partition
-        .getScope()
-        .scheduleTask(
-            delayMillis,
-            () -> {
-              if (pollNumber == member.pollNumber
-                  && index < members.size()
-                  && member.equals(members.get(index))) {
-                pollMember(index, member, List.of());
-              }
-            });
+    effects.scheduleTask(
+        delayMillis,
+        () -> {
+          if (pollNumber == member.pollNumber
+              && index < members.size()
+              && member.equals(members.get(index))) {
+            pollMember(index, member, List.of());
+          }
+        });
   }
 
   private void scheduleMatch() {
     if (!isMatchScheduled) {
       isMatchScheduled = true;
-      partition.getScope().scheduleTask(MATCH_DELAY_MILLIS, this::matchConsumers);
+      effects.scheduleTask(MATCH_DELAY_MILLIS, this::matchConsumers);
     }
   }
 

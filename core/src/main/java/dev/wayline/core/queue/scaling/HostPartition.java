@@ -1,14 +1,12 @@
 package dev.wayline.core.queue.scaling;
 
-import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.CommandSender;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.RootView;
 import java.util.function.Consumer;
 
 /** The partition beside which a {@link Coordinator} and its {@link QueueSizer} run. */
@@ -21,11 +19,7 @@ public interface HostPartition {
 
   CoreLimits getLimits();
 
-  Root getRoot();
-
-  TaskScope getScope();
-
-  CommandSender getSender();
+  RootView getRoot();
 
   /**
    * Sends a command with the queue's entry. Closing the root ends the command's wait, and drops

@@ -8,7 +8,8 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,7 +30,8 @@ public final class QueueSizer {
   private static final long ANNOUNCE_RETRY_MILLIS = 1000;
 
   private final HostPartition partition;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final BooleanSupplier hasMessages;
   private final Consumer<QueueEntry> onQueueEntry;
   private int previousNeededCount;
@@ -48,6 +50,7 @@ public final class QueueSizer {
       HostPartition partition, BooleanSupplier hasMessages, Consumer<QueueEntry> onQueueEntry) {
     this.partition = partition;
     this.root = partition.getRoot();
+    this.effects = root.getEffects();
     this.hasMessages = hasMessages;
     this.onQueueEntry = onQueueEntry;
   }
@@ -91,7 +94,7 @@ public final class QueueSizer {
         loads,
         factor,
         partition.getLimits().partitionWorkPerSecond(),
-        partition.getSender().getLoopCount());
+        root.getTopology().getLoopCount());
   }
 
   /** Grows a queue of one partition without ticks, each of which waits for a saturated loop. */
@@ -125,7 +128,7 @@ public final class QueueSizer {
         reply -> {
           if (reply.hasFailure()) {
             announcedVersion = 0;
-            partition.getScope().scheduleTask(ANNOUNCE_RETRY_MILLIS, this::announceMessages);
+            effects.scheduleTask(ANNOUNCE_RETRY_MILLIS, this::announceMessages);
           }
         });
   }
@@ -158,8 +161,7 @@ public final class QueueSizer {
   private void setPartitionCount(int newCount) {
     int count = partition.getQueue().getPartitionCount();
     if (newCount != count) {
-      root.getStorage()
-          .counters()
+      root.getCounters()
           .incrementCounter(newCount > count ? Counter.QUEUE_GROWTHS : Counter.QUEUE_SHRINKS);
       partition.sendCommand(
           RootId.CATALOG, Command.newBuilder().setSetPartitionCount(newCount), this::acceptEntries);
@@ -175,15 +177,12 @@ public final class QueueSizer {
     }
     isClosing = true;
     Consumer<Reply> finish =
-        partition
-            .getScope()
-            .guardCallback(
-                reply -> {
-                  isClosing = false;
-                  closeDelayMillis = Math.min(2 * closeDelayMillis, MAX_CLOSE_DELAY_MILLIS);
-                  nextCloseMillis = root.getClockMillis() + closeDelayMillis;
-                  acceptEntries(reply);
-                });
+        reply -> {
+          isClosing = false;
+          closeDelayMillis = Math.min(2 * closeDelayMillis, MAX_CLOSE_DELAY_MILLIS);
+          nextCloseMillis = root.getClockMillis() + closeDelayMillis;
+          acceptEntries(reply);
+        };
     // The last partition goes first: while it has messages, closing the others gains nothing.
     int lastIndex = queue.getPartitionIndexLimit() - 1;
     closePartitions(
@@ -200,12 +199,10 @@ public final class QueueSizer {
               QueueRoutes.getNeededIndexLimit(queue),
               lastIndex,
               newIndexLimit ->
-                  partition
-                      .getSender()
-                      .sendCommand(
-                          RootId.CATALOG,
-                          Command.newBuilder().setQueue(queue).setReduceIndexLimit(newIndexLimit),
-                          finish));
+                  effects.sendCommand(
+                      RootId.CATALOG,
+                      Command.newBuilder().setQueue(queue).setReduceIndexLimit(newIndexLimit),
+                      finish));
         });
   }
 
@@ -219,16 +216,11 @@ public final class QueueSizer {
     Join.<Integer, Integer>runAll(
         IntStream.range(start, end).boxed().toList(),
         (index, onIndexLimit, _) ->
-            partition
-                .getSender()
-                .sendCommand(
-                    partition.getRoutes().getRoot(index),
-                    close.toBuilder(),
-                    reply -> onIndexLimit.accept(reply.hasFailure() ? index + 1 : start)),
-        partition
-            .getScope()
-            .guardCallback(
-                indexLimits -> callback.accept(indexLimits.stream().reduce(start, Math::max))),
+            effects.sendCommand(
+                partition.getRoutes().getRoot(index),
+                close.toBuilder(),
+                reply -> onIndexLimit.accept(reply.hasFailure() ? index + 1 : start)),
+        indexLimits -> callback.accept(indexLimits.stream().reduce(start, Math::max)),
         _ -> {});
   }
 

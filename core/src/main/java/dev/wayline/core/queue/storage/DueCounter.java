@@ -29,8 +29,6 @@ final class DueCounter {
         new SharedScan(
             partition,
             () -> scanRows(subqueuePrefix.withLong(partition.getClusterTimeMillis() + 1)));
-    // An earlier release stored counts that can be too high, so the first scan counts again.
-    partition.state.clearDueEnd().clearDueCount();
   }
 
   long getCount() {
@@ -63,7 +61,7 @@ final class DueCounter {
           if (page.next() == null) {
             scan.finish();
           } else {
-            partition.scope.scheduleTask(1, () -> scanRows(target));
+            partition.effects.scheduleTask(1, () -> scanRows(target));
           }
         },
         _ -> scan.finish());

@@ -69,7 +69,7 @@ public final class KeySequencer implements Subqueue.Listener {
     this.listener = listener;
     this.addToSubqueues = addToSubqueues;
     prefix = partition.getSubqueuePrefix();
-    SequencerState stored = partition.state.getSequencer();
+    SequencerState stored = partition.getState().getSequencer();
     // Nearly every step waits for a store read, and each of its lookups can hold a block.
     long maxLookupCount =
         partition.getLimits().stateBytes() / 4 / partition.getLimits().blockBytes();
@@ -176,7 +176,7 @@ public final class KeySequencer implements Subqueue.Listener {
         break;
       }
       if (partition.table.getInlineBytes() > MAX_INLINE_BYTES) {
-        partition.root.afterCommit(this::requestAdvance);
+        partition.effects.afterCommit(this::requestAdvance);
         break;
       }
     }
@@ -190,7 +190,7 @@ public final class KeySequencer implements Subqueue.Listener {
     }
     if (!isClosed && hasWork()) {
       partition.markChanged();
-      partition.root.requestCommit();
+      partition.effects.requestCommit();
     }
   }
 
@@ -232,16 +232,17 @@ public final class KeySequencer implements Subqueue.Listener {
 
   void saveState() {
     if (hasWork() || successorCount > 0) {
-      boolean isLevel4 =
-          partition.root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5);
-      partition.state.setSequencer(
-          SequencerState.newBuilder()
-              .setArrivals(arrivals.toStored())
-              .setEndedHeads(endedHeads.toStored())
-              .setSuccessorCount(successorCount)
-              .setDelayedArrivalCount(isLevel4 ? delayedArrivalCount : 0));
+      boolean isLevel4 = partition.root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_5);
+      partition
+          .editState()
+          .setSequencer(
+              SequencerState.newBuilder()
+                  .setArrivals(arrivals.toStored())
+                  .setEndedHeads(endedHeads.toStored())
+                  .setSuccessorCount(successorCount)
+                  .setDelayedArrivalCount(isLevel4 ? delayedArrivalCount : 0));
     } else {
-      partition.state.clearSequencer();
+      partition.editState().clearSequencer();
     }
   }
 
@@ -264,7 +265,7 @@ public final class KeySequencer implements Subqueue.Listener {
         },
         failure -> {
           onReadFailure(failure);
-          partition.scope.scheduleTask(
+          partition.effects.scheduleTask(
               RETRY_MILLIS,
               () -> {
                 isReading = false;
@@ -278,7 +279,7 @@ public final class KeySequencer implements Subqueue.Listener {
     partition.markChanged();
     listener.onMessagesReady();
     if (!isAdvancing) {
-      partition.root.requestCommit();
+      partition.effects.requestCommit();
     }
   }
 
@@ -409,7 +410,7 @@ public final class KeySequencer implements Subqueue.Listener {
     endedHeads.addRow(
         getPrefix(SubqueueKind.ENDED_HEAD).withLong(partition.allocateRetryNumber()),
         Entry.newBuilder().setKeyHead(ended).build());
-    partition.root.requestCommit();
+    partition.effects.requestCommit();
   }
 
   private void putHeadRow(String key, @Nullable Entry previous, @Nullable Entry row) {
@@ -427,7 +428,7 @@ public final class KeySequencer implements Subqueue.Listener {
   }
 
   private boolean isOrdered() {
-    return partition.state.getQueue().getSettings().getOrderedByKey();
+    return partition.getState().getQueue().getSettings().getOrderedByKey();
   }
 
   private RowKey getHeadKey(String key) {

@@ -74,7 +74,7 @@ public final class OldestRowFinder {
             reader.scanRows(page.start(), page.end(), partition.getLimits().segmentBytes() / 16),
         rows -> {
           OldestRow older = acceptRows(page, rows, candidate);
-          partition.scope.executeTask(() -> readNextPage(initialRange, older));
+          partition.effects.executeTask(() -> readNextPage(initialRange, older));
         },
         _ -> {
           oldest = candidate;

@@ -1,59 +1,45 @@
 package dev.wayline.core.queue.storage;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.runtime.PagedScan;
 import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.TreeReader;
+import org.jspecify.annotations.Nullable;
 
 /** Removes the rows that purges have made unreachable, a bounded number in each commit. */
-public final class PurgeCleaner {
-  private static final long RETRY_MILLIS = 5000;
+public final class PurgeCleaner extends PagedScan {
   private static final int MIN_PAGE_BYTES = 16 << 10;
 
   private final SubqueueContext partition;
-  private boolean isRunning;
 
   /** Doubles with each page, because all partitions of a queue remove their first page at once. */
-  private int pageBytes;
+  private int pageBytes = MIN_PAGE_BYTES;
 
   public PurgeCleaner(SubqueueContext partition) {
+    super(partition.jobs, partition.table);
     this.partition = partition;
   }
 
-  public boolean isRunning() {
-    return isRunning;
+  @Override
+  protected boolean hasWork() {
+    return !partition.getState().getPurgedFrom().isEmpty();
   }
 
-  public void startIfNeeded() {
-    if (!isRunning && !partition.state.getPurgedFrom().isEmpty()) {
-      isRunning = true;
-      pageBytes = MIN_PAGE_BYTES;
-      partition.root.afterCommit(this::removePage);
-    }
+  @Override
+  protected TreeReader.RowPage readPage(TreeReader reader, @Nullable RowKey position) {
+    return reader.scanRows(
+        RowKey.copyOf(partition.getState().getPurgedFrom()),
+        partition.getSubqueuePrefix(),
+        pageBytes);
   }
 
-  private void scheduleNextPage(int removedCount) {
-    pageBytes = Math.min(2 * pageBytes, MIN_PAGE_BYTES + partition.getLimits().segmentBytes() / 32);
-    partition.root.continueCleanup(removedCount, this::removePage);
-  }
-
-  private void removePage() {
-    partition.table.readPaged(
-        reader ->
-            reader.scanRows(
-                RowKey.copyOf(partition.state.getPurgedFrom()),
-                partition.getSubqueuePrefix(),
-                pageBytes),
-        page -> {
-          page.rows()
-              .forEach(row -> partition.table.replacePaged(row.getKey(), row.getEntry(), null));
-          partition.state.setPurgedFrom(
-              page.next() == null ? ByteString.EMPTY : page.next().toByteString());
-          partition.markChanged();
-          partition.root.requestCommit();
-          isRunning = page.next() != null;
-          if (isRunning) {
-            scheduleNextPage(page.rows().size());
-          }
-        },
-        _ -> partition.scope.scheduleTask(RETRY_MILLIS, this::removePage));
+  @Override
+  protected boolean processPage(TreeReader.RowPage page) {
+    page.rows().forEach(row -> partition.table.replacePaged(row.getKey(), row.getEntry(), null));
+    RowKey next = page.next();
+    partition.editState().setPurgedFrom(next == null ? ByteString.EMPTY : next.toByteString());
+    int maxPageBytes = MIN_PAGE_BYTES + partition.getLimits().segmentBytes() / 32;
+    pageBytes = next == null ? MIN_PAGE_BYTES : Math.min(2 * pageBytes, maxPageBytes);
+    return true;
   }
 }

@@ -48,7 +48,7 @@ public final class SharedScan {
     listeners.add(listener);
     start();
     if (listeners.size() == 1) {
-      partition.scope.scheduleTask(MAX_WAIT_MILLIS, this::notifyListeners);
+      partition.effects.scheduleTask(MAX_WAIT_MILLIS, this::notifyListeners);
     }
   }
 

@@ -187,8 +187,7 @@ public final class Subqueue {
 
   private void scanRows() {
     int pageBytes = maxHeadCount * SCAN_BYTES_PER_ROW;
-    int readAheadBytes =
-        readAhead.recordPage(pageBytes, partition.root.getLoop().getMonotonicMillis());
+    int readAheadBytes = readAhead.recordPage(pageBytes, partition.root.getMonotonicMillis());
     table.readPaged(
         reader -> reader.scanRows(headEnd, end, pageBytes, readAheadBytes),
         this::acceptPage,
@@ -207,7 +206,7 @@ public final class Subqueue {
     }
     updateStart();
     if (head.isEmpty() && page.next() != null) {
-      partition.scope.executeTask(this::scanRows);
+      partition.effects.executeTask(this::scanRows);
     } else {
       phase = Phase.IDLE;
       listener.onMessagesReady();
@@ -218,7 +217,7 @@ public final class Subqueue {
     if (phase == Phase.SCANNING) {
       phase = Phase.BACKING_OFF;
       listener.onReadFailure(failure);
-      partition.scope.scheduleTask(
+      partition.effects.scheduleTask(
           RETRY_MILLIS,
           () -> {
             phase = phase == Phase.CLOSED ? phase : Phase.IDLE;

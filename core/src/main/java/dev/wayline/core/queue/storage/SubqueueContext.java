@@ -1,11 +1,13 @@
 package dev.wayline.core.queue.storage;
 
-import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.PartitionState;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.proto.PartitionStateOrBuilder;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.JobRegistry;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
@@ -17,30 +19,45 @@ import java.util.function.BiConsumer;
  * The part of a partition that its subqueues need: its root, its row keys and its stored counters.
  */
 public abstract class SubqueueContext {
-  public final Root root;
+  public final RootView root;
   public final Table table;
-  public final TaskScope scope;
-
-  /** Whoever changes it calls {@link #markChanged}. */
-  public final PartitionState.Builder state;
+  public final Effects effects;
+  public final JobRegistry jobs;
 
   /** Each is told of every row that enters a subqueue. */
   public final List<BiConsumer<RowKey, Entry>> rowObservers = new ArrayList<>(0);
 
+  private final PartitionState.Builder state;
   private final Digest queueDigest;
   private final Runnable onChange;
 
   protected SubqueueContext(
-      Root root, Digest queueDigest, PartitionState stored, Runnable onChange) {
+      RootView root, Digest queueDigest, PartitionState stored, Runnable onChange) {
     this.root = root;
     this.table = root.getTable();
-    this.scope = root.getScope();
+    this.effects = root.getEffects();
+    this.jobs = root.getJobs().createChild();
     this.queueDigest = queueDigest;
-    this.state = stored.toBuilder();
+    // An earlier release stored counts of due messages that can be too high.
+    this.state = stored.toBuilder().clearDueEnd().clearDueCount();
     this.onChange = onChange;
   }
 
   public abstract int getIndex();
+
+  public PartitionStateOrBuilder getState() {
+    return state;
+  }
+
+  /** Returns the stored counters for a change, which the next commit stores. */
+  public PartitionState.Builder editState() {
+    markChanged();
+    return state;
+  }
+
+  public Entry encodeState() {
+    return Entry.newBuilder().setPartition(state).build();
+  }
 
   /** Has the next commit prepare and store this partition. */
   public void markChanged() {
@@ -54,8 +71,7 @@ public abstract class SubqueueContext {
   }
 
   public long allocateRetryNumber() {
-    markChanged();
-    return state.setLastRetryNumber(state.getLastRetryNumber() + 1).getLastRetryNumber();
+    return editState().setLastRetryNumber(state.getLastRetryNumber() + 1).getLastRetryNumber();
   }
 
   public RowKey getRowPrefix(RowKind kind) {
@@ -69,10 +85,10 @@ public abstract class SubqueueContext {
 
   /** Returns the cluster time. It is positive, because row keys sort it as an unsigned number. */
   public long getClusterTimeMillis() {
-    return Math.max(1, root.getStorage().clusterClock().getTimeMillis(root.getLoop()));
+    return Math.max(1, root.getClusterTimeMillis());
   }
 
   public CoreLimits getLimits() {
-    return root.getStorage().config().limits();
+    return root.getLimits();
   }
 }

@@ -11,7 +11,8 @@ import dev.wayline.core.proto.EnqueuedBatch;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueuedMessage;
-import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.Effects;
+import dev.wayline.core.runtime.RootView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,7 +33,8 @@ public final class SubqueueCursor {
   private static final int MAX_TRIMMED_BYTES = 16 << 10;
 
   public final Subqueue subqueue;
-  private final Root root;
+  private final RootView root;
+  private final Effects effects;
   private final Subqueue.Listener listener;
   private final Consumer<SubqueueCursor> onUnreadable;
 
@@ -54,6 +56,7 @@ public final class SubqueueCursor {
       Subqueue.Listener listener,
       Consumer<SubqueueCursor> onUnreadable) {
     this.root = partition.root;
+    this.effects = root.getEffects();
     this.subqueue = subqueue;
     this.listener = listener;
     this.onUnreadable = onUnreadable;
@@ -122,34 +125,31 @@ public final class SubqueueCursor {
         tryReadPayload(
             payload,
             READ_FRACTION,
-            root.getScope()
-                .guardCallback(
-                    data -> {
-                      isReading = false;
-                      if (isFirst(sequence)) {
-                        setOpenData(sequence, data);
-                      }
-                      listener.onMessagesReady();
-                    }),
-            root.getScope()
-                .guardCallback(
-                    failure -> {
-                      failureCount++;
-                      isReading = false;
-                      if (isFirst(sequence)) {
-                        wasLastFailureCorruption = failure.getCode() == FailureCode.DATA_CORRUPTED;
-                        onUnreadable.accept(this);
-                      }
-                      listener.onReadFailure(failure);
-                    }));
+            effects.guardCallback(
+                data -> {
+                  isReading = false;
+                  if (isFirst(sequence)) {
+                    setOpenData(sequence, data);
+                  }
+                  listener.onMessagesReady();
+                }),
+            effects.guardCallback(
+                failure -> {
+                  failureCount++;
+                  isReading = false;
+                  if (isFirst(sequence)) {
+                    wasLastFailureCorruption = failure.getCode() == FailureCode.DATA_CORRUPTED;
+                    onUnreadable.accept(this);
+                  }
+                  listener.onReadFailure(failure);
+                }));
     if (!hasStarted) {
-      root.getScope()
-          .scheduleTask(
-              MEMORY_RETRY_MILLIS,
-              () -> {
-                isReading = false;
-                listener.onMessagesReady();
-              });
+      effects.scheduleTask(
+          MEMORY_RETRY_MILLIS,
+          () -> {
+            isReading = false;
+            listener.onMessagesReady();
+          });
     } else if (isReading || --batchesUntilReadAhead <= 0) {
       readAhead();
     }
@@ -160,12 +160,11 @@ public final class SubqueueCursor {
       double maxFraction,
       Consumer<ByteString> onData,
       Consumer<Failure> onFailure) {
-    MemoryPool.Reservation reservation =
-        root.getStorage().stateMemory().getReplyPool().openReservation();
+    MemoryPool.Reservation reservation = root.getStateMemory().getReplyPool().openReservation();
     if (!reservation.tryGrowTo(payload.getLength(), maxFraction)) {
       return false;
     }
-    root.readPayload(
+    effects.readPayload(
         payload,
         onData.andThen(_ -> reservation.releaseAll()),
         onFailure.andThen(_ -> reservation.releaseAll()));

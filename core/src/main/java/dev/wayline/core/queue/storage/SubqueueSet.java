@@ -7,7 +7,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessageId;
 import dev.wayline.core.proto.MessagePriority;
-import dev.wayline.core.proto.PartitionState;
+import dev.wayline.core.proto.PartitionStateOrBuilder;
 import dev.wayline.core.proto.PrioritySubqueues;
 import dev.wayline.core.proto.SubqueueState;
 import dev.wayline.core.table.RowKey;
@@ -67,7 +67,7 @@ final class SubqueueSet {
   }
 
   /** Returns the subqueues of the normal priority, which {@code state} has as fields of its own. */
-  static PrioritySubqueues getNormalSubqueues(PartitionState.Builder state) {
+  static PrioritySubqueues getNormalSubqueues(PartitionStateOrBuilder state) {
     return PrioritySubqueues.newBuilder()
         .setFresh(state.getFresh())
         .setRetried(state.getRetried())
@@ -101,8 +101,10 @@ final class SubqueueSet {
     if (kind == SubqueueKind.FRESH
         && MessageRules.getReadyWallMillis(entry)
             < partition.getClusterTimeMillis() - MAX_NEW_BATCH_AGE_MILLIS) {
-      partition.state.setLastBackdatedSequence(
-          Math.max(sequence, partition.state.getLastBackdatedSequence()));
+      partition
+          .editState()
+          .setLastBackdatedSequence(
+              Math.max(sequence, partition.getState().getLastBackdatedSequence()));
     }
     if (kind == SubqueueKind.DELAYED) {
       dueCounter.onRowChanged(key, MessageRules.countMessages(entry));
@@ -209,7 +211,8 @@ final class SubqueueSet {
           fresh
               .subqueue
               .getRange()
-              .withMaxEnd(getPrefix(kind).withLong(partition.state.getLastBackdatedSequence() + 1));
+              .withMaxEnd(
+                  getPrefix(kind).withLong(partition.getState().getLastBackdatedSequence() + 1));
       case DELAYED ->
           delayed
               .subqueue
@@ -228,21 +231,23 @@ final class SubqueueSet {
         delayed.subqueue.getMessageCount());
     if (priority == MessagePriority.NORMAL) {
       partition
-          .state
+          .editState()
           .setFresh(fresh.subqueue.toStored())
           .setRetried(retried.subqueue.toStored())
           .setDelayed(delayed.subqueue.toStored())
           .setRedriven(redriven.subqueue.toStored())
           .setDead(dead.toStored());
     } else if (countReady() + countDelayed() + countDead() > 0) {
-      partition.state.addPrioritySubqueues(
-          PrioritySubqueues.newBuilder()
-              .setPriority(priority)
-              .setFresh(fresh.subqueue.toStored())
-              .setRetried(retried.subqueue.toStored())
-              .setDelayed(delayed.subqueue.toStored())
-              .setRedriven(redriven.subqueue.toStored())
-              .setDead(dead.toStored()));
+      partition
+          .editState()
+          .addPrioritySubqueues(
+              PrioritySubqueues.newBuilder()
+                  .setPriority(priority)
+                  .setFresh(fresh.subqueue.toStored())
+                  .setRetried(retried.subqueue.toStored())
+                  .setDelayed(delayed.subqueue.toStored())
+                  .setRedriven(redriven.subqueue.toStored())
+                  .setDead(dead.toStored()));
     }
   }
 
@@ -270,7 +275,7 @@ final class SubqueueSet {
   }
 
   private RowKey getDeadPrefix() {
-    return getPrefix(SubqueueKind.DEAD).withInt(partition.state.getRedriveCount());
+    return getPrefix(SubqueueKind.DEAD).withInt(partition.getState().getRedriveCount());
   }
 
   private RowKey getPrefix(SubqueueKind kind) {

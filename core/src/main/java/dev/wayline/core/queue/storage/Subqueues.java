@@ -58,8 +58,8 @@ public final class Subqueues {
     this.partition = partition;
     this.listener = listener;
     sequencer = new KeySequencer(partition, listener, this::addEntry);
-    openSubqueueSet(SubqueueSet.getNormalSubqueues(partition.state));
-    partition.state.getPrioritySubqueuesList().forEach(this::openSubqueueSet);
+    openSubqueueSet(SubqueueSet.getNormalSubqueues(partition.getState()));
+    partition.getState().getPrioritySubqueuesList().forEach(this::openSubqueueSet);
   }
 
   /** Returns the cursors of all priorities. */
@@ -92,7 +92,7 @@ public final class Subqueues {
     }
     Set<MessagePriority> waiting = findWaitingPriorities();
     waiting.addAll(otherPriorities);
-    PriorityCredits credits = partition.state.getPriorityCredits();
+    PriorityCredits credits = partition.getState().getPriorityCredits();
     for (PriorityRules.Turn turn : PriorityRules.planTurns(waiting, credits)) {
       SubqueueSet subqueues = getSubqueueSet(turn.priority());
       int count = taker.takeMessages(turn, subqueues.listCursors());
@@ -101,17 +101,19 @@ public final class Subqueues {
         break;
       }
     }
-    partition.state.setPriorityCredits(credits);
+    partition.editState().setPriorityCredits(credits);
   }
 
   /** Reverts the credits for one message that {@code priority} has spent its credits on. */
   public void refundCredits(MessagePriority priority) {
-    partition.state.setPriorityCredits(
-        PriorityRules.recordTurn(
-            partition.state.getPriorityCredits(),
-            Set.copyOf(PriorityRules.HIGHEST_FIRST),
-            priority,
-            -1));
+    partition
+        .editState()
+        .setPriorityCredits(
+            PriorityRules.recordTurn(
+                partition.getState().getPriorityCredits(),
+                Set.copyOf(PriorityRules.HIGHEST_FIRST),
+                priority,
+                -1));
   }
 
   /** Stores a batch, or a message that is not in flight, and returns the key of its row. */
@@ -132,7 +134,8 @@ public final class Subqueues {
     SubqueueSet subqueues = getSubqueueSet(entry);
     RowKey nextRetryKey = null;
     if (kind == SubqueueKind.RETRIED && !entry.hasEnqueuedBatch()) {
-      if (partition.state.getUsesSequencer() || partition.state.getConvertsFreshSubqueue()) {
+      if (partition.getState().getUsesSequencer()
+          || partition.getState().getConvertsFreshSubqueue()) {
         // Every key head enters this subqueue, and would wait for one pause for each corrupted
         // batch.
         nextRetryKey = corruptedTailKeys.get(subqueues.priority);
@@ -206,7 +209,7 @@ public final class Subqueues {
       dueTimer.cancel();
       dueTimerWallMillis = dueWallMillis;
       dueTimer =
-          partition.scope.scheduleTask(
+          partition.effects.scheduleTask(
               Math.min(MAX_TIMER_MILLIS, dueWallMillis - partition.getClusterTimeMillis()),
               () -> {
                 dueTimerWallMillis = Long.MAX_VALUE;
@@ -288,12 +291,14 @@ public final class Subqueues {
     // Nothing may overtake a batch of ordered tasks. With the sequencer, only a key's subqueue has
     // those.
     boolean isSequenced =
-        partition.state.getUsesSequencer()
-            || (partition.state.getConvertsFreshSubqueue() && !cursor.equals(getFreshCursor()));
+        partition.getState().getUsesSequencer()
+            || (partition.getState().getConvertsFreshSubqueue()
+                && !cursor.equals(getFreshCursor()));
     boolean isDamagedAndUnordered =
         cursor.wasLastFailureCorruption()
-            && MessageRules.getLastSequence(first) <= partition.state.getLastUnorderedSequence();
-    if (partition.state.getQueue().getSettings().getOrderedByKey()
+            && MessageRules.getLastSequence(first)
+                <= partition.getState().getLastUnorderedSequence();
+    if (partition.getState().getQueue().getSettings().getOrderedByKey()
         && !((isSequenced || isDamagedAndUnordered) && cursors.contains(cursor))) {
       return;
     }
@@ -312,7 +317,7 @@ public final class Subqueues {
     }
     if (!arePostponedBatchesPaused) {
       arePostponedBatchesPaused = true;
-      partition.scope.scheduleTask(
+      partition.effects.scheduleTask(
           UNREADABLE_DELAY_MILLIS,
           () -> {
             arePostponedBatchesPaused = false;
@@ -325,7 +330,7 @@ public final class Subqueues {
   public long redriveDeadLetters() {
     long count = countDead();
     if (count > 0) {
-      partition.state.setRedriveCount(partition.state.getRedriveCount() + 1);
+      partition.editState().setRedriveCount(partition.getState().getRedriveCount() + 1);
       partition.markChanged();
       subqueueSets.forEach(SubqueueSet::redriveDeadLetters);
       collectCursors();
@@ -391,7 +396,7 @@ public final class Subqueues {
 
   public void saveState() {
     if (subqueueSets.size() > 1) {
-      partition.state.clearPrioritySubqueues();
+      partition.editState().clearPrioritySubqueues();
     }
     subqueueSets.forEach(SubqueueSet::saveState);
     sequencer.saveState();

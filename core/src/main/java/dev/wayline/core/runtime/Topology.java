@@ -1,0 +1,19 @@
+package dev.wayline.core.runtime;
+
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.proto.PartitionRef;
+
+/** Where entities are stored, and which servers own them now. */
+public interface Topology {
+  RootId getKeyRoot(String key);
+
+  RootId getPartitionRoot(PartitionRef partition);
+
+  /** Returns the empty string while no server owns roots. */
+  String getOwnerAddress(RootId root);
+
+  int getServerCount();
+
+  /** Returns the number of loops of all servers that own roots. */
+  int getLoopCount();
+}
