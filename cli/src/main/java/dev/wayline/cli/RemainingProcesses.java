@@ -3,12 +3,16 @@ package dev.wayline.cli;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Ends the processes that remain after a command's exit. Output filters, as in {@code exec > >(gzip
@@ -42,7 +46,8 @@ final class RemainingProcesses {
     filterIds.retainAll(processes.stream().map(ProcessStatus::id).toList());
     for (ProcessStatus process : processes) {
       if (filterIds.contains(process.parentId())
-          || (isInCommandSession(process.id()) && readsOwnPipe(process.id()))) {
+          || (isInCommandSession(process.id())
+              && (readsOwnPipe(process.id()) || readsNamedPipe(process.id())))) {
         filterIds.add(process.id());
       }
     }
@@ -75,11 +80,38 @@ final class RemainingProcesses {
   private static boolean readsOwnPipe(int processId) {
     Path input = Path.of("/proc/" + processId + "/fd/0");
     try {
-      return ((int) Files.getAttribute(input, "unix:mode") & FILE_TYPE_MASK) == FIFO_TYPE
-          && !Files.isSameFile(input, Path.of("/proc/self/fd/0"));
+      return isPipe(input) && !Files.isSameFile(input, Path.of("/proc/self/fd/0"));
     } catch (IOException _) {
       return false;
     }
+  }
+
+  /** Returns whether the process has opened a named pipe, as {@code gzip -c fifo} does. */
+  private static boolean readsNamedPipe(int processId) {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + processId + "/fd"))) {
+      return descriptors.anyMatch(RemainingProcesses::isOwnNamedPipeReader);
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** A descriptor that also writes never reaches the end of its input. */
+  private static boolean isOwnNamedPipeReader(Path descriptor) {
+    try {
+      Path target = Files.readSymbolicLink(descriptor);
+      Path inherited = Path.of("/proc/self/fd").resolve(descriptor.getFileName());
+      return target.isAbsolute()
+          && isPipe(descriptor)
+          && !Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
+              .contains(PosixFilePermission.OWNER_WRITE)
+          && !(Files.exists(inherited) && Files.isSameFile(descriptor, inherited));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static boolean isPipe(Path file) throws IOException {
+    return ((int) Files.getAttribute(file, "unix:mode") & FILE_TYPE_MASK) == FIFO_TYPE;
   }
 
   private static void printNotice(String text, List<ProcessStatus> processes) {

@@ -166,6 +166,25 @@ class GuardedCommandTest {
   }
 
   @Test
+  void waitsForAnOutputFilterThatOpensANamedPipe() throws Exception {
+    String filter = "bash -c 'exec 5<fifo; sleep 1.5; cat <&5 >log'";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "mkfifo fifo; " + filter + " & echo line >fifo; rm fifo; exit 3"))
+          .isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).hasContent("line");
+  }
+
+  @Test
+  void killsAProcessThatAlsoWritesItsNamedPipe() throws Exception {
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "mkfifo fifo; (sleep 20; touch log) 5<>fifo & exit 3"))
+          .isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).doesNotExist();
+  }
+
+  @Test
   void passesOnExportedFunctionsAndVariablesOfAnyName() throws Exception {
     Invocation command = createInvocation("bash", "-c", "check_variable");
     command.environment().put("my.variable", "1");
