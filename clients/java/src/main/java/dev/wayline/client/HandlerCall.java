@@ -6,6 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -14,14 +18,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call of a {@link Handler}, on the thread that creates this. The loss of the lease interrupts
- * it. So do the task timeout and a drain, but the message then stays held until the handler and its
- * subprocesses have ended. See journal/decisions/ending-a-handlers-work.md.
+ * One call of a {@link Handler}, on the thread that creates this. Unless it succeeds, the message
+ * stays held until the handler, its threads and its subprocesses have ended. See
+ * journal/decisions/finding-a-java-handlers-work.md.
  */
 final class HandlerCall {
+  private static final System.Logger LOGGER = System.getLogger(Worker.class.getName());
+  private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final long MIN_TIMER_NANOS = MILLISECONDS.toNanos(10);
   private static final long SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_TERMINATION_NANOS = SECONDS.toNanos(5);
@@ -33,13 +40,29 @@ final class HandlerCall {
   private final ExchangeClient exchange;
   private final long startNanos;
   private final Thread thread = Thread.currentThread();
-  private final Subprocesses subprocesses = new Subprocesses();
+  private final HandlerThreads threads;
+  private final Subprocesses subprocesses;
+
+  /** FutureTask confines the interrupt to this handler call. */
+  private final FutureTask<Completion> task = new FutureTask<>(this::callHandler);
+
   private @Nullable Future<?> timer;
   private @Nullable TimeoutException timeout;
   private @Nullable CompletableFuture<?> termination;
   private volatile boolean hasReturned;
+  private boolean hasSucceeded;
 
-  HandlerCall(Handler handler, ReceivedMessage message, Duration killDelay) {
+  /** When the kill delay began, by {@link System#nanoTime}. A loss alone does not begin it. */
+  private volatile @Nullable Long stopNanos;
+
+  HandlerCall(
+      Handler handler,
+      ReceivedMessage message,
+      Duration killDelay,
+      HandlerThreads.Group threadGroup,
+      Subprocesses.ThreadState threadState) {
+    threads = new HandlerThreads(threadGroup, handler);
+    subprocesses = new Subprocesses(threadState);
     this.handler = handler;
     this.message = message;
     killDelayNanos = NANOSECONDS.convert(killDelay);
@@ -54,9 +77,7 @@ final class HandlerCall {
    */
   Completion runHandler(@Nullable Duration taskTimeout)
       throws ExecutionException, InterruptedException, TimeoutException {
-    // FutureTask confines the interrupt to this handler call.
-    FutureTask<Completion> task = new FutureTask<>(this::callHandler);
-    message.addFinalLossListener(() -> task.cancel(/* mayInterruptIfRunning= */ true));
+    message.addFinalLossListener(this::startTermination);
     if (taskTimeout != null) {
       checkTimeout(taskTimeout);
     }
@@ -65,6 +86,11 @@ final class HandlerCall {
     recordReturn();
     if (termination != null) {
       termination.join();
+    } else if (!hasSucceeded) {
+      stopNanos = System.nanoTime();
+      endWork(message.renewer);
+    } else if (message.peekRemainingTime().isEmpty() && message.renewer.loss.isDone()) {
+      endWork(null);
     }
     if (timeout != null) {
       throw timeout;
@@ -78,10 +104,17 @@ final class HandlerCall {
 
   /** Starts to end the handler's work, unless it has returned. */
   synchronized void stopHandler() {
+    if (!hasReturned && stopNanos == null) {
+      stopNanos = System.nanoTime();
+      startTermination();
+    }
+  }
+
+  private synchronized void startTermination() {
     if (!hasReturned && termination == null) {
       termination =
           CompletableFuture.runAsync(
-              this::endWork,
+              this::terminateHandler,
               action -> {
                 Thread terminator = new Thread(action, "wayline-handler-terminator");
                 terminator.setDaemon(true);
@@ -95,6 +128,7 @@ final class HandlerCall {
     if (Thread.interrupted()) {
       throw new InterruptedException("the handler returned with its interrupt status set");
     }
+    hasSucceeded = completion != null;
     return completion;
   }
 
@@ -104,7 +138,7 @@ final class HandlerCall {
   }
 
   private synchronized void checkTimeout(Duration taskTimeout) {
-    if (hasReturned || termination != null) {
+    if (hasReturned || stopNanos != null) {
       return;
     }
     long remainingNanos = taskTimeout.toNanos() - (readRunningNanos() - startNanos);
@@ -130,29 +164,17 @@ final class HandlerCall {
     }
   }
 
-  private void endWork() {
-    // Before the interrupt, because the handler's cleanup could leave orphans.
-    Set<ProcessHandle> running = subprocesses.listRunning();
-    Renewer successor = message.renewer.handOver();
-    // A handler that has ended its message holds no key, and is no reason to end the process.
-    boolean mayHalt = successor != null || message.renewer.loss.isDone();
+  private void terminateHandler() {
+    Renewer successor = null;
     try {
-      running.forEach(ProcessHandle::destroy);
-      long stopNanos = System.nanoTime();
-      // The handler can start a subprocess until it returns, so that is read first.
-      while (!hasReturned || !subprocesses.listRunning().isEmpty()) {
-        LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
-        long elapsedNanos = System.nanoTime() - stopNanos;
-        running = subprocesses.listRunning();
-        if (elapsedNanos >= Math.min(MAX_TERMINATION_NANOS, killDelayNanos / 2)) {
-          running.forEach(ProcessHandle::destroyForcibly);
-        }
-        // The process's end would free the key beside a subprocess that cannot be killed.
-        if (mayHalt && elapsedNanos >= killDelayNanos && !hasReturned && running.isEmpty()) {
-          mayHalt = false;
-          haltProcess();
-        }
+      try {
+        // Before the interrupt, because the handler's cleanup could leave orphans.
+        subprocesses.listRunning(threads.listRunning());
+      } finally {
+        successor = message.renewer.handOver();
+        task.cancel(/* mayInterruptIfRunning= */ true);
       }
+      endWork(successor);
     } finally {
       if (successor != null) {
         successor.stop();
@@ -160,19 +182,90 @@ final class HandlerCall {
     }
   }
 
+  /** Returns once the work has ended. {@code renewer} holds the key meanwhile, if any does. */
+  private void endWork(@Nullable Renewer renewer) {
+    // A handler that has ended its message holds no key, and is no reason to end the process.
+    boolean mayHalt = isHeld(renewer) || message.renewer.loss.isDone();
+    long signalNanos = System.nanoTime();
+    Set<Thread> interruptedThreads = new HashSet<>();
+    for (boolean isFirstScan = true; ; isFirstScan = false) {
+      // The handler and its threads can start a subprocess until they end, so they are read first.
+      boolean isHandlerRunning = !hasReturned;
+      List<Thread> runningThreads = threads.listRunning();
+      Set<ProcessHandle> processes = subprocesses.listRunning(runningThreads);
+      if (!isHandlerRunning && runningThreads.isEmpty() && processes.isEmpty()) {
+        break;
+      }
+      runningThreads.stream().filter(interruptedThreads::add).forEach(Thread::interrupt);
+      long nowNanos = System.nanoTime();
+      boolean mayHaveOtherHolder =
+          renewer == null || renewer.peekRemainingTime().orElse(Duration.ZERO).isZero();
+      if (mayHaveOtherHolder
+          || nowNanos - signalNanos >= Math.min(MAX_TERMINATION_NANOS, killDelayNanos / 2)) {
+        processes.forEach(ProcessHandle::destroyForcibly);
+      } else if (isFirstScan) {
+        processes.forEach(ProcessHandle::destroy);
+      }
+      // The process's end would free the key beside a subprocess that cannot be killed.
+      if (mayHalt && isKillDelayOver() && processes.isEmpty()) {
+        mayHalt = false;
+        awaitUnattributedOrphans(renewer);
+        if (!hasReturned || !threads.listRunning().isEmpty()) {
+          haltProcess(isHandlerRunning ? thread : runningThreads.get(0));
+        }
+      }
+      LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
+    }
+    awaitUnattributed(
+        renewer,
+        new ArrayList<>(threads.listUnattributed()),
+        busyThreads -> busyThreads.removeIf(busyThread -> !threads.isBusy(busyThread)));
+    awaitUnattributedOrphans(renewer);
+  }
+
+  private void awaitUnattributedOrphans(@Nullable Renewer renewer) {
+    awaitUnattributed(renewer, subprocesses.listUnattributedOrphans(), Subprocesses::updateTree);
+  }
+
+  /** Keeps the key for {@code work} that may be another handler's, and so must not be ended. */
+  private <T extends Collection<?>> void awaitUnattributed(
+      @Nullable Renewer renewer, T work, Consumer<T> removeEnded) {
+    long logNanos = System.nanoTime() + MAX_TERMINATION_NANOS;
+    removeEnded.accept(work);
+    while (!work.isEmpty() && isHeld(renewer)) {
+      if (System.nanoTime() - logNanos >= 0) {
+        logNanos += LOG_INTERVAL_NANOS;
+        LOGGER.log(
+            Level.WARNING,
+            "message %s in queue \"%s\" stays held until these threads or processes end, because its handler may have started them: %s"
+                .formatted(message.getDelivery().getMessageId(), message.queue, work));
+      }
+      LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
+      removeEnded.accept(work);
+    }
+  }
+
+  private static boolean isHeld(@Nullable Renewer renewer) {
+    return renewer != null && renewer.peekRemainingTime().isPresent();
+  }
+
+  private boolean isKillDelayOver() {
+    Long beginNanos = stopNanos;
+    return beginNanos != null && System.nanoTime() - beginNanos >= killDelayNanos;
+  }
+
   /** Nothing else ends a thread. A shutdown hook could wait for this very handler. */
-  private void haltProcess() {
+  private void haltProcess(Thread blockedThread) {
     Throwable location = new Throwable("the handler's stack");
-    location.setStackTrace(thread.getStackTrace());
-    System.getLogger(Worker.class.getName())
-        .log(
-            Level.ERROR,
-            "halting, because the handler of message %s in queue \"%s\" ignored its interrupt for the kill delay of %d ms"
-                .formatted(
-                    message.getDelivery().getMessageId(),
-                    message.queue,
-                    NANOSECONDS.toMillis(killDelayNanos)),
-            location);
+    location.setStackTrace(blockedThread.getStackTrace());
+    LOGGER.log(
+        Level.ERROR,
+        "halting, because the handler of message %s in queue \"%s\" ignored its interrupt for the kill delay of %d ms"
+            .formatted(
+                message.getDelivery().getMessageId(),
+                message.queue,
+                NANOSECONDS.toMillis(killDelayNanos)),
+        location);
     Runnable halt =
         () -> {
           ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);

@@ -141,7 +141,13 @@ public final class Worker implements AutoCloseable {
     if (!allowsSuspension) {
       message.renewer.forbidSuspension();
     }
-    HandlerCall call = new HandlerCall(handler, message, killDelay);
+    HandlerCall call =
+        new HandlerCall(
+            handler,
+            message,
+            killDelay,
+            thread.group,
+            Objects.requireNonNull(thread.subprocessState));
     thread.currentCall = call;
     if (isGracePeriodOver) {
       call.stopHandler();
@@ -190,6 +196,8 @@ public final class Worker implements AutoCloseable {
     private final WorkQueue threadQueue = queue.client.getQueue(queue.getName());
 
     private final Object pollLock = new Object();
+    private final HandlerThreads.Group group;
+    private Subprocesses.@Nullable ThreadState subprocessState;
     private boolean polling;
     private boolean hasLastAttemptFailed;
     private volatile @Nullable HandlerCall currentCall;
@@ -198,12 +206,18 @@ public final class Worker implements AutoCloseable {
     private volatile @Nullable ReceivedMessage handledMessage;
 
     WorkerThread(int index) {
-      super("wayline-worker-" + index);
+      this(new HandlerThreads.Group("wayline-worker-" + index));
+    }
+
+    private WorkerThread(HandlerThreads.Group group) {
+      super(group, group.getName());
+      this.group = group;
     }
 
     @Override
     public void run() {
       try {
+        subprocessState = new Subprocesses.ThreadState();
         while (!stopping) {
           Optional<ReceivedMessage> next = pollMessages().stream().findFirst();
           while (next.isPresent()) {
@@ -368,8 +382,9 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Sets how long a handler may run, not counting suspensions. It is then interrupted, and its
-     * subprocesses are killed. Once all have ended, the attempt fails. Default: no limit.
+     * Sets how long a handler may run, not counting suspensions. It and its threads are then
+     * interrupted, and its subprocesses are killed. Once all have ended, the attempt fails.
+     * Default: no limit.
      */
     public Builder setTaskTimeout(Duration timeout) {
       if (Durations.toDelayMillis("task timeout", timeout) == 0) {
@@ -380,8 +395,8 @@ public final class Worker implements AutoCloseable {
     }
 
     /**
-     * Sets how long a handler may go on after its task timeout or a drain has interrupted it. The
-     * JVM then halts with status 124, so that the task's key can be freed. {@code
+     * Sets how long a handler or its threads may go on after its task timeout, a drain or its
+     * exception. The JVM then halts with status 124, so that the task's key can be freed. {@code
      * ChronoUnit.FOREVER.getDuration()} keeps the key instead. Default: 30 seconds.
      */
     public Builder setKillDelay(Duration delay) {

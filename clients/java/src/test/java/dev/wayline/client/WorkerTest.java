@@ -33,10 +33,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -328,35 +326,9 @@ final class WorkerTest extends ClientTestBase {
     }
   }
 
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void orphanedSubprocessEndsBeforeTheNack() throws Exception {
-    CompletableFuture<Process> shell = new CompletableFuture<>();
-    server.setHandler(NACK, request -> Response.newBuilder().setNack(createReceiptsResponse(0)));
-    Handler handler =
-        message -> {
-          Process process = new ProcessBuilder("sh", "-c", "read line; sleep 60 & echo $!").start();
-          shell.complete(process);
-          new CompletableFuture<>().get();
-          return new Completion();
-        };
-    worker = Worker.newBuilder(createClient().getQueue("queue"), handler).start();
-    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
-    shell.get().getOutputStream().close();
-    long orphanId = Long.parseLong(shell.get().inputReader().readLine());
-    shell.get().waitFor();
-
-    worker.drain(Duration.ZERO);
-    waitUntil(() -> !server.getRequests(NACK).isEmpty());
-
-    assertThat(ProcessHandle.of(orphanId).map(ProcessHandle::destroyForcibly))
-        .as("the known issue is fixed; invert this test")
-        .contains(true);
-    Assumptions.abort("Expected failure of a known issue: the orphan still ran at the nack");
-  }
-
-  @Test
-  void processHaltsIfItsHandlerIgnoresTheInterrupt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"handler", "thread"})
+  void processHaltsIfItsHandlerIgnoresTheInterrupt(String blockedWork) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -364,7 +336,8 @@ final class WorkerTest extends ClientTestBase {
                 "-cp",
                 System.getProperty("java.class.path"),
                 HangingWorker.class.getName(),
-                server.getEndpoint())
+                server.getEndpoint(),
+                blockedWork)
             .start();
     try {
       server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
@@ -376,29 +349,19 @@ final class WorkerTest extends ClientTestBase {
     }
   }
 
-  @Test
-  void workOnAnotherThreadEndsBeforeTheNack() throws Exception {
-    FutureTask<Completion> work = new FutureTask<>(new CompletableFuture<Completion>()::get);
-    startWorkerWithTaskTimeout(
-        message -> {
-          new Thread(work).start();
-          return work.get();
-        },
-        MINUTE);
-
-    server.takeCall().sendResponse(createDelivery("key", 1, 60_000));
-    waitUntil(() -> !server.getRequests(NACK).isEmpty());
-
-    assertThat(work.cancel(true)).as("the known issue is fixed; invert this test").isTrue();
-    Assumptions.abort("Expected failure of a known issue: the work still ran at the nack");
-  }
-
   static final class HangingWorker {
     private HangingWorker() {}
 
     public static void main(String[] arguments) {
       WorkQueue queue = new WaylineClient(arguments[0]).getQueue("queue");
-      Worker.newBuilder(queue, message -> new CompletableFuture<Completion>().join())
+      CompletableFuture<Completion> result = new CompletableFuture<>();
+      Handler threadHandler =
+          message -> {
+            new Thread(() -> result.join()).start();
+            return result.get();
+          };
+      Worker.newBuilder(
+              queue, arguments[1].equals("thread") ? threadHandler : message -> result.join())
           .setTaskTimeout(Duration.ofMillis(100))
           .setKillDelay(Duration.ofMillis(100))
           .start();
