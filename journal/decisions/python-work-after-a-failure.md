@@ -24,9 +24,18 @@ The rejected options were judged by reasoning, and not built.
 ## What has no fix in a library
 
 A library's daemon thread that does a handler's job looks exactly like one that serves all handlers, and waiting for the latter would end the process at each failure. `test_timeout_waits_for_a_job_on_the_thread_of_a_library` is the expected failure.
-Work in a server is invisible. uvloop creates its tasks and subprocesses in C. An orphan without the variable has no link to its handler: C code or `os.fork` started it, or it cleared its environment.
+Work in a server is invisible. An orphan without the variable has no link to its handler: C code or `os.fork` started it, or it cleared its environment.
 What a successful handler leaves running is taken for a service that it started on purpose.
 
 ## Cost
 
 Every call is now recorded. Without a limit, the watcher's thread starts only after 0.25 s, and `/proc` is scanned only if the handler has started a process.
+
+These are the worker thread's CPU times for an empty task against a fake server, in alternating runs on a shared machine, so they are only diagnostic.
+
+| Version | µs a task | Before this change, in the same series |
+|---|---|---|
+| Each task opens the `/proc` file of its thread's children | 547, 508, 514, 531 | 437, 454, 419, 425 |
+| The file stays open, and a counter replaces a random call ID (pinned to one core) | 467, 423, 431, 446, 442 | 567, 401, 393, 399, 405 |
+
+In a tight loop, the first version's read took 7.5 µs, and one from the open file 0.7 µs.

@@ -82,6 +82,7 @@ else:
     wayline.Client().get_queue("jobs").run_worker(handle_task, **options)
 """
 GEVENT = "import gevent.monkey; gevent.monkey.patch_all()"
+UVLOOP = "import uvloop; uvloop.install()"
 TIMEOUT = "task_timeout=0.1"
 THREADS = "task_timeout=0.1, concurrency=2"
 
@@ -232,6 +233,15 @@ ASYNC_FAIL = "; await await_start(); raise ValueError"
         ("gevent.spawn(hold_lock)" + FAIL, "", GEVENT),
         ("await asyncio.create_subprocess_exec(*COMMAND)" + ASYNC_FAIL, "", ""),
         ("asyncio.gather(await_with_lock())" + ASYNC_FAIL, "", ""),
+        ("asyncio.gather(await_with_lock())" + ASYNC_FAIL, "", UVLOOP),
+        ("await asyncio.create_subprocess_exec(*COMMAND)" + ASYNC_FAIL, "", UVLOOP),
+        ("await asyncio.create_subprocess_shell(SHELL_COMMAND + ' &')" + ASYNC_FAIL, "", UVLOOP),
+        (
+            "multiprocessing.Process(target=system, args=[SHELL_COMMAND + '&']).start()\n"
+            "    stop.wait(); multiprocessing.active_children()" + FAIL,
+            "",
+            "",
+        ),
     ],
 )
 def test_exception_ends_the_work_before_the_nack(run_worker, statement, options, prelude):

@@ -30,3 +30,6 @@ A frozen or embedded interpreter has no Python to start, and an `SSLContext` can
 Outside Linux the process has no `/proc` to tell a stopped holder from a stalled one; `ps` could, but no other system was available to test it.
 
 Tests: `test_plain_lease_is_renewed_while_its_holder_has_the_gil`, whose case `frozen` is the expected failure, and the four that follow it.
+
+An acquisition with its release took the holder's thread 525, 514, 552, 558 and 520 µs of CPU, against 657, 492, 472, 465 and 504 µs before, in alternating runs against a fake server on a shared machine.
+The first one took 13 to 21 ms instead of 1 ms, on one core that it shared with the starting process.

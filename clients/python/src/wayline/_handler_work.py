@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import importlib
+import itertools
 import os
 import secrets
 import shlex
@@ -26,13 +27,15 @@ from typing import Any, NamedTuple
 from ._code_origin import get_package, is_application_function, is_called_by_application
 from ._interrupters import is_gevent_active
 from ._pool_jobs import OWNER_ATTRIBUTE, PoolJob, is_worker_alive, record_pool_use
-from ._processes import ProcessTree, read_process_file
+from ._processes import ProcessTree, ThreadChildren, read_process_file
 
 # It identifies a subprocess whose parent has ended, such as a shell's background job.
 _VARIABLE = "WAYLINE_HANDLER_CALL"
 _THREAD_ATTRIBUTE = "_wayline_work"
 _POPEN_ENV_INDEX = 10
+_CALL_ID_PREFIX = secrets.token_hex(8)
 
+_call_numbers = itertools.count()
 _current_work: "ContextVar[HandlerWork | None]" = ContextVar("handler_work")
 # The children whose starter a wrapper has seen.
 _known_children: "weakref.WeakValueDictionary[int | None, object]" = weakref.WeakValueDictionary()
@@ -44,21 +47,19 @@ class _Greenlet(NamedTuple):
 
 
 class HandlerWork:
-    """Create it on the handler's thread."""
-
-    def __init__(self, handler: object) -> None:
-        _wrap_standard_library(is_gevent_active())
+    def __init__(self, handler: object, children: ThreadChildren) -> None:
+        _wrap_standard_library(is_gevent_active(), "uvloop" in sys.modules)
         self.handler_package = get_package(handler)
         self.has_marked_process = False
         # A library's non-daemon thread can be a shared service, so only a timeout waits for it.
         self.library_threads: list[threading.Thread] = []
-        self.call_id = secrets.token_hex(8)
+        self.call_id = f"{_CALL_ID_PREFIX}-{os.getpid()}-{next(_call_numbers)}"
         self.processes = ProcessTree()
         self._jobs: set[object] = set()
         self._cancelled_jobs: set[object] = set()
         self._max_job_count = 0
-        self._thread_id = None if is_gevent_active() else threading.get_native_id()
-        self._earlier_child_ids = self._list_thread_children()
+        self._children = children
+        self._earlier_child_ids = self._children.list_ids()
 
     def add_job(self, job: object) -> None:
         self._jobs.add(job)
@@ -87,7 +88,7 @@ class HandlerWork:
         # of `multiprocessing`, and the main thread also inherits the children of ended threads.
         root_ids += [
             child_id
-            for child_id in self._list_thread_children() - self._earlier_child_ids
+            for child_id in self._children.list_ids() - self._earlier_child_ids
             if child_id not in _known_children
             and b"\0from multiprocessing." not in read_process_file(child_id, "cmdline")
         ]
@@ -116,12 +117,6 @@ class HandlerWork:
                     job.get_loop().call_soon_threadsafe(job.cancel)
             elif isinstance(job, _Greenlet):
                 job.greenlet.kill(block=False)
-
-    def _list_thread_children(self) -> set[int]:
-        if self._thread_id is None:
-            return set()
-        children = read_process_file(os.getpid(), f"task/{self._thread_id}/children")
-        return set(map(int, children.split()))
 
 
 @contextlib.contextmanager
@@ -155,12 +150,22 @@ def _is_running(job: object) -> bool:
     return False
 
 
+def _mark_environment(work: HandlerWork, options: dict[str, Any]) -> None:
+    environment = os.environ if options.get("env") is None else options["env"]
+    options["env"] = {**environment, _VARIABLE: work.call_id}
+    work.has_marked_process = True
+
+
+def _start_loop_subprocess(original: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
+    if work := _get_current_work():
+        _mark_environment(work, kwargs)
+    return original(*args, **kwargs)
+
+
 def _create_popen(original: Callable[..., None], popen: Any, /, *args: Any, **kwargs: Any) -> None:
     work = _get_current_work()
     if work and len(args) <= _POPEN_ENV_INDEX:
-        environment = os.environ if kwargs.get("env") is None else kwargs["env"]
-        kwargs["env"] = {**environment, _VARIABLE: work.call_id}
-        work.has_marked_process = True
+        _mark_environment(work, kwargs)
     original(popen, *args, **kwargs)
     _known_children[popen.pid] = popen
     if work:
@@ -171,6 +176,7 @@ def _start_process(original: Callable[..., None], process: BaseProcess) -> None:
     original(process)
     _known_children[process.pid] = process
     if work := _get_current_work():
+        work.has_marked_process = True  # A forked child marks its own subprocesses.
         work.add_job(process)
 
 
@@ -262,7 +268,12 @@ def _record_greenlet(greenlet: Any) -> None:
 
 
 @functools.cache
-def _wrap_standard_library(uses_gevent: bool) -> None:
+def _wrap_standard_library(uses_gevent: bool, uses_uvloop: bool) -> None:
+    if uses_uvloop:  # Its loop uses neither `BaseEventLoop` nor `Popen`.
+        loop_type = importlib.import_module("uvloop").Loop
+        _wrap_method(loop_type, "create_task", _create_task)
+        _wrap_method(loop_type, "subprocess_exec", _start_loop_subprocess)
+        _wrap_method(loop_type, "subprocess_shell", _start_loop_subprocess)
     if uses_gevent:  # It keeps its callbacks in a set.
         importlib.import_module("gevent").Greenlet.add_spawn_callback(_record_greenlet)
     _wrap_method(asyncio.BaseEventLoop, "create_task", _create_task)

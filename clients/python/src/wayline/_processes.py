@@ -5,11 +5,14 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
+
+from ._interrupters import is_gevent_active
 
 BACKUP_VARIABLE = "WAYLINE_BACKUP_SETTINGS"
 _POLL_INTERVAL = 0.02
@@ -24,14 +27,35 @@ class _Process(NamedTuple):
 def read_process_file(process_id: int, name: str) -> bytes:
     """Returns no bytes if the process has ended, or the system has no `/proc`."""
     try:
-        # Each task reads one, and `Path.read_bytes` takes several times as long.
-        descriptor = os.open(f"/proc/{process_id}/{name}", os.O_RDONLY)
-        try:
-            return b"".join(iter(lambda: os.read(descriptor, _READ_BYTES), b""))
-        finally:
-            os.close(descriptor)
+        return Path(f"/proc/{process_id}/{name}").read_bytes()
     except OSError:
         return b""
+
+
+class ThreadChildren:
+    """The children of the thread that creates it. Each task lists them, so the file stays open."""
+
+    def __init__(self) -> None:
+        self._descriptor: int | None = None
+        if not is_gevent_active():  # All greenlets share one thread.
+            with contextlib.suppress(OSError):
+                path = f"/proc/self/task/{threading.get_native_id()}/children"
+                self._descriptor = os.open(path, os.O_RDONLY)
+
+    def list_ids(self) -> set[int]:
+        data = b""
+        with contextlib.suppress(OSError):
+            while (descriptor := self._descriptor) is not None and (
+                chunk := os.pread(descriptor, _READ_BYTES, len(data))
+            ):
+                data += chunk
+        return set(map(int, data.split()))
+
+    def close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, None
+        if descriptor is not None:
+            with contextlib.suppress(OSError):  # A forked child can have closed it.
+                os.close(descriptor)
 
 
 def _list_processes() -> dict[int, _Process]:

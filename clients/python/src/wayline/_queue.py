@@ -29,6 +29,7 @@ from ._models import (
     parse_queue_settings,
     parse_queue_status,
 )
+from ._processes import ThreadChildren
 from ._protocol import (
     DEFAULT_TTL,
     MAX_MESSAGE_PAGE_SIZE,
@@ -190,7 +191,7 @@ class Queue:
         One that still runs `grace_period` seconds after `stop` is set is interrupted too, but its
         attempt is refunded. In both cases its subprocesses are killed, and the task keeps its key
         until its work has ended. If that takes `kill_delay` seconds, this process exits; with None
-        it waits without limit.
+        it waits without limit. The work of a handler that raises or loses its lease ends likewise.
         """
         is_stopping = (stop or threading.Event()).is_set
         self._run_worker(
@@ -230,7 +231,10 @@ class Queue:
                 consumer = Consumer(
                     self._caller, self._path, self._get_owner, group.is_active, slot
                 )
-                Worker(self.name, consumer, handler, visibility, limits, group, slot).run()
+                children = stack.enter_context(contextlib.closing(ThreadChildren()))
+                Worker(
+                    self.name, consumer, handler, visibility, limits, group, slot, children
+                ).run()
 
         group.run_loops(run_loop, concurrency)
 

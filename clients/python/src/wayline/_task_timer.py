@@ -23,7 +23,7 @@ from ._handler_results import check_finished
 from ._handler_work import HandlerWork, record_work
 from ._interrupters import HandlerInterrupt, Interrupter, create_interrupter
 from ._notifier import Notifier
-from ._processes import kill_tree
+from ._processes import ThreadChildren, kill_tree
 from ._renewer import logger
 from ._task import Task
 
@@ -60,6 +60,7 @@ class TaskTimer:
         limits: HandlerLimits,
         is_grace_period_over: Callable[[], bool] | None,
         backup_slot: Slot | None,
+        children: ThreadChildren,
     ) -> None:
         self._task = task
         self._limits = limits
@@ -67,12 +68,10 @@ class TaskTimer:
         self._has_limit = limits.task_timeout < math.inf or is_grace_period_over is not None
         self._is_grace_period_over = is_grace_period_over or (lambda: False)
         self._backup_slot = backup_slot
-        self._timeout_at = task._renewer.read_running_clock() + limits.task_timeout
-        self._error = TimeoutError(
-            f"the handler exceeded its task_timeout of {limits.task_timeout} s"
-        )
-        self._work = HandlerWork(handler)
-        self._interrupter = Interrupter()
+        self._timeout_at = limits.task_timeout
+        if self._has_limit:
+            self._timeout_at += task._renewer.read_running_clock()
+        self._work = HandlerWork(handler, children)
         self._notifier = Notifier()
         # Each thread's decision whether the handler is overdue. The first one counts.
         self._decisions: list[bool] = []
@@ -100,6 +99,10 @@ class TaskTimer:
             self._notifier.notify_all()
 
     def _call_within_limits(self) -> object:
+        self._interrupter = Interrupter()
+        self._error = TimeoutError(
+            f"the handler exceeded its task_timeout of {self._limits.task_timeout} s"
+        )
         delay = self._limits.task_timeout + self._limits.kill_delay
         self._task._renewer.set_backup(self._backup_slot, self._create_timeout_order(delay))
         watcher = _create_watcher(self._watch_handler)

@@ -16,6 +16,7 @@ from ._consumer import Consumer
 from ._errors import AccessDeniedError, DataCorruptedError, OutcomeUnknownError, UnavailableError
 from ._handler_results import DeferredWorkError, create_completion
 from ._notifier import Notifier
+from ._processes import ThreadChildren
 from ._renewer import logger
 from ._task import Task
 from ._task_timer import HandlerCancelledError, HandlerLimits, TaskTimer
@@ -35,6 +36,7 @@ class Worker:
     limits: HandlerLimits
     group: WorkerGroup
     backup_slot: Slot | None
+    children: ThreadChildren
     _polled_task: Task | None = None  # Set until the task's `with` block owns it.
 
     def run(self) -> None:
@@ -142,7 +144,9 @@ class Worker:
             try:
                 has_grace_period = self.group.grace_period is not None
                 is_over = self.group.is_grace_period_over if has_grace_period else None
-                timer = TaskTimer(task, self.handler, self.limits, is_over, self.backup_slot)
+                timer = TaskTimer(
+                    task, self.handler, self.limits, is_over, self.backup_slot, self.children
+                )
                 result = timer.call_handler()
                 if not task._needs_completion or task._renewer.is_inherited():
                     return None
