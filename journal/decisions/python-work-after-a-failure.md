@@ -39,3 +39,8 @@ These are the worker thread's CPU times for an empty task against a fake server,
 | The file stays open, and a counter replaces a random call ID (pinned to one core) | 467, 423, 431, 446, 442 | 567, 401, 393, 399, 405 |
 
 In a tight loop, the first version's read took 7.5 µs, and one from the open file 0.7 µs.
+
+## A mistake
+
+All tests passed on Python 3.10, and four failed on 3.14, whose default is a fork server. Its command line no longer matched the exemption for the helpers of `multiprocessing`, so a failure killed it with every shared pool.
+Its children also inherit no wrappers, so their orphans had no variable; an attribute of the pickled `Process` now sets it. `check` runs these tests on 3.14 too.

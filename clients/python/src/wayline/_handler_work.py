@@ -32,6 +32,7 @@ from ._processes import ProcessTree, ThreadChildren, read_process_file
 # It identifies a subprocess whose parent has ended, such as a shell's background job.
 _VARIABLE = "WAYLINE_HANDLER_CALL"
 _THREAD_ATTRIBUTE = "_wayline_work"
+_MARKER_ATTRIBUTE = "_wayline_marker"
 _POPEN_ENV_INDEX = 10
 _CALL_ID_PREFIX = secrets.token_hex(8)
 
@@ -44,6 +45,15 @@ _wrapped_functions: dict[tuple[object, str], object] = {}
 
 class _Greenlet(NamedTuple):
     greenlet: Any
+
+
+class _EnvironmentMarker(NamedTuple):
+    """Sets the variable in the `multiprocessing` child that unpickles it."""
+
+    call_id: str
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return os.putenv, (_VARIABLE, self.call_id)
 
 
 class HandlerWork:
@@ -90,7 +100,7 @@ class HandlerWork:
             child_id
             for child_id in self._children.list_ids() - self._earlier_child_ids
             if child_id not in _known_children
-            and b"\0from multiprocessing." not in read_process_file(child_id, "cmdline")
+            and b"from multiprocessing." not in read_process_file(child_id, "cmdline")
         ]
         if root_ids or self.processes or self.has_marked_process:  # A scan takes milliseconds.
             self.processes.update_members(root_ids, f"{_VARIABLE}={self.call_id}")
@@ -173,10 +183,13 @@ def _create_popen(original: Callable[..., None], popen: Any, /, *args: Any, **kw
 
 
 def _start_process(original: Callable[..., None], process: BaseProcess) -> None:
+    if work := _get_current_work():
+        work.has_marked_process = True
+        # A forked child inherits the wrappers instead.
+        setattr(process, _MARKER_ATTRIBUTE, _EnvironmentMarker(work.call_id))
     original(process)
     _known_children[process.pid] = process
-    if work := _get_current_work():
-        work.has_marked_process = True  # A forked child marks its own subprocesses.
+    if work:
         work.add_job(process)
 
 
