@@ -3,7 +3,7 @@ package dev.wayline.core.key;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
-import dev.wayline.core.clock.GracePeriods;
+import dev.wayline.core.expiry.GracePeriods;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.policy.PolicyCache;

@@ -3,7 +3,7 @@ package dev.wayline.core.objectstore;
 import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.clock.ClusterClock;
 import dev.wayline.core.clock.ProcessClocks;
-import dev.wayline.core.clock.ServerStalls;
+import dev.wayline.core.expiry.ServerStalls;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.port.Loop;

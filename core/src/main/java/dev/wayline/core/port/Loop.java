@@ -10,7 +10,10 @@ public interface Loop {
   /** Runs {@code task} on this loop, after the tasks that are already queued. */
   void execute(Runnable task);
 
-  /** Runs {@code task} on this loop, no earlier than {@code delayMillis} from now. */
+  /**
+   * Runs {@code task} on this loop, no earlier than {@code delayMillis} from now. If a task of
+   * {@link #execute} calls this, the loop first reads its sockets, even with a delay of 0.
+   */
   Cancellable schedule(long delayMillis, Runnable task);
 
   /**

@@ -1,7 +1,7 @@
 package dev.wayline.core.runtime;
 
 import dev.wayline.core.async.Priority;
-import dev.wayline.core.clock.RootConflicts;
+import dev.wayline.core.expiry.RootConflicts;
 import dev.wayline.core.port.Loop;
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package dev.wayline.core.runtime;
 
-import dev.wayline.core.clock.RootConflicts;
+import dev.wayline.core.expiry.RootConflicts;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;

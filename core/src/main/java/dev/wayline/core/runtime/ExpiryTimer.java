@@ -1,6 +1,7 @@
 package dev.wayline.core.runtime;
 
 import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.table.ExpiryIndex;
@@ -45,17 +46,9 @@ final class ExpiryTimer implements Cancellable {
   }
 
   void expireDueRows() {
-    if (expiries.getNextMillis() > clock.getMillis() || clock.isStopped()) {
-      return;
-    }
-    long horizonMillis = stalls.getHorizonMillis(loop.getMonotonicMillis());
-    while (expiries.getNextMillis() <= clock.getMillis()) {
+    while (expiries.getNextMillis() <= clock.getMillis() && !clock.isStopped()) {
       long deadlineMillis = clock.toMonotonicMillis(expiries.getNextMillis());
-      if (deadlineMillis > horizonMillis) {
-        stalls.requestPeerCheck(deadlineMillis, loop.getMonotonicMillis());
-        if (stalls.needsCommit(deadlineMillis, loop.getMonotonicMillis())) {
-          requestCommit.run();
-        }
+      if (!stalls.tryExpire(deadlineMillis, loop.getMonotonicMillis(), requestCommit)) {
         return;
       }
       onExpired.accept(expiries.pollNext());

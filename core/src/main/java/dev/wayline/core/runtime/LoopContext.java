@@ -1,5 +1,6 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.expiry.ServiceClock;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.table.BlockCache;

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.clock.ClockChecks;
+import dev.wayline.core.expiry.FailoverGraceCutoff;
+import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.PayloadReader.Extent;

@@ -2,6 +2,7 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;

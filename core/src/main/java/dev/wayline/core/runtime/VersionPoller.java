@@ -2,7 +2,8 @@ package dev.wayline.core.runtime;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Priority;
-import dev.wayline.core.clock.RootConflicts;
+import dev.wayline.core.expiry.RootConflicts;
+import dev.wayline.core.expiry.ServiceClock;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;

@@ -4,43 +4,56 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.expiry.ExpiryRule;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders renew at a third of their TTL while producers saturate three slow servers for 20 s. */
 final class CpuOverloadTest {
   private static final String MODEL_ARGUMENTS =
       "--layout packed --cores 1 --shards 12 --slowdown 400";
+  private static final String DEAD_KEY = "dead";
   private static final int HOLDER_COUNT = 20;
   private static final int TTL_MILLIS = 5_000;
 
-  /** Only some seeds fence a holder, and any change of the core can alter which. */
-  private static final int MAX_SEED_COUNT = 20;
+  /** Only some seeds fenced a holder. {@code -D wayline.overloadSeeds=100} runs more. */
+  private static final int SEED_COUNT = Integer.getInteger("wayline.overloadSeeds", 20);
 
-  @Test
-  void holdersKeepTheirLeasesWithFewProducers() {
-    assertThat(findFencedKeys(/* seedCount= */ 2, /* producerCount= */ 3)).isEmpty();
+  /** The commits of an expiry, and the reads that observe it, wait in the same loops. */
+  private static final long MAX_EXPIRY_DELAY_MILLIS = ExpiryRule.MAX_INPUT_DELAY_MILLIS + 30_000;
+
+  static IntStream listSeeds() {
+    return IntStream.rangeClosed(1, SEED_COUNT);
   }
 
-  @Test
-  void holdersKeepTheirLeasesUnderOverload() {
-    Set<String> fencedKeys = findFencedKeys(MAX_SEED_COUNT, /* producerCount= */ 1_000);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void holdersKeepTheirLeasesWithFewProducers(int seed) {
+    Trial trial = new Trial(seed);
 
-    KnownIssue.expectFailure(() -> assertThat(fencedKeys).isEmpty());
+    assertThat(trial.runLoad(/* producerCount= */ 3)).isEmpty();
+    System.out.println("FEW " + trial.expiryDelayMillis);
+    assertThat(trial.expiryDelayMillis).isBetween(0L, 5_000L);
   }
 
-  /** Returns the fenced keys of the first seed that has any. */
-  private static Set<String> findFencedKeys(int seedCount, int producerCount) {
-    Set<String> fencedKeys = Set.of();
-    for (int seed = 1; seed <= seedCount && fencedKeys.isEmpty(); seed++) {
-      fencedKeys = new Trial(seed).runLoad(producerCount);
-    }
-    return fencedKeys;
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void holdersKeepTheirLeasesUnderOverload(int seed) {
+    Trial trial = new Trial(seed);
+
+    var fenced = trial.runLoad(/* producerCount= */ 1_000);
+    System.out.println("MANY " + seed + " " + fenced.size() + " " + trial.expiryDelayMillis);
+    assertThat(fenced).isEmpty();
+    assertThat(trial.expiryDelayMillis).isBetween(0L, MAX_EXPIRY_DELAY_MILLIS);
   }
 
   private static final class Trial {
@@ -48,6 +61,9 @@ final class CpuOverloadTest {
     private final Set<String> renewedKeys = new HashSet<>();
     private final Set<String> fencedKeys = new HashSet<>();
     private boolean isLoadRunning = true;
+
+    /** From a dead holder's deadline until a read that finds its key free is sent. */
+    private long expiryDelayMillis = Long.MAX_VALUE;
 
     Trial(int seed) {
       ModelOptions options = ModelOptions.parseArguments(MODEL_ARGUMENTS.split(" "));
@@ -59,6 +75,7 @@ final class CpuOverloadTest {
       for (int index = 0; index < HOLDER_COUNT; index++) {
         holdLease(client.openConnection(), "lease" + index);
       }
+      abandonLease(client.openConnection(), /* ttlMillis= */ 20_000);
       client.scheduler.runForMillis(10_000);
       assertThat(renewedKeys).as("renewed before the load").hasSize(HOLDER_COUNT);
       assertThat(fencedKeys).as("fenced before the load").isEmpty();
@@ -73,6 +90,28 @@ final class CpuOverloadTest {
       // Open enqueues are retried until they succeed, so the overload outlasts the last new one.
       client.scheduler.runForMillis(130_000);
       return fencedKeys;
+    }
+
+    private void abandonLease(ModelClient holder, int ttlMillis) {
+      long deadlineMillis = client.scheduler.getMillis() + ttlMillis;
+      var acquire = AcquireRequest.newBuilder().setKey(DEAD_KEY).setTtlMs(ttlMillis);
+      holder.sendCall(
+          _ -> Request.newBuilder().setAcquire(acquire.setRequestId(DEAD_KEY)),
+          _ -> client.scheduler.scheduleMillis(ttlMillis, () -> pollLease(deadlineMillis)));
+    }
+
+    private void pollLease(long deadlineMillis) {
+      long delayMillis = client.scheduler.getMillis() - deadlineMillis;
+      client.sendAttempt(
+          Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(DEAD_KEY)).build(),
+          response -> {
+            if (response.hasGetLease() && !response.getGetLease().getHeld()) {
+              expiryDelayMillis = Math.min(expiryDelayMillis, delayMillis);
+            }
+          });
+      if (expiryDelayMillis == Long.MAX_VALUE) {
+        client.scheduler.scheduleMillis(1_000, () -> pollLease(deadlineMillis));
+      }
     }
 
     private void holdLease(ModelClient holder, String key) {

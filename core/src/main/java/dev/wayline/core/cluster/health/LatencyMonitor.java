@@ -7,7 +7,6 @@ import dev.wayline.core.proto.Health;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Measures this server's {@link Health} once a tick. */
@@ -27,7 +26,7 @@ public final class LatencyMonitor {
   private static final long LOOP_STALL_MILLIS = 5000;
 
   private final Loop controlLoop;
-  private final List<LagProbe> probes;
+  private final LoopProbes probes;
   private final Counters counters;
   private final Deque<Health> samples = new ArrayDeque<>();
   private final StoreLatencyWindow storeLatency = new StoreLatencyWindow();
@@ -41,9 +40,9 @@ public final class LatencyMonitor {
   private long commandCount;
   private long admissionMillis;
 
-  public LatencyMonitor(Loop controlLoop, List<Loop> loops, Counters counters) {
+  public LatencyMonitor(Loop controlLoop, LoopProbes probes, Counters counters) {
     this.controlLoop = controlLoop;
-    this.probes = loops.stream().map(LagProbe::new).toList();
+    this.probes = probes;
     this.counters = counters;
     this.tickDueMillis = controlLoop.getMonotonicMillis() + TICK_MILLIS;
   }
@@ -56,7 +55,7 @@ public final class LatencyMonitor {
   public boolean isStalled() {
     long nowMillis = controlLoop.getMonotonicMillis();
     return nowMillis - tickDueMillis > PROCESS_STALL_MILLIS
-        || probes.stream().anyMatch(probe -> probe.getLagMillis(nowMillis) > LOOP_STALL_MILLIS);
+        || probes.listLagsMillis().stream().anyMatch(lagMillis -> lagMillis > LOOP_STALL_MILLIS);
   }
 
   public boolean hasResumedFromLongPause() {
@@ -66,11 +65,6 @@ public final class LatencyMonitor {
   /** Returns the latency of a store write, or 0 unless most ticks have several. */
   public long getBusyStoreLatencyMicros() {
     return storeLatency.isBusy(controlLoop.getMonotonicMillis()) ? health.getStoreLatencyUs() : 0;
-  }
-
-  public List<Long> listLoopLagsMillis() {
-    long nowMillis = controlLoop.getMonotonicMillis();
-    return probes.stream().map(probe -> probe.getLagMillis(nowMillis)).toList();
   }
 
   public void takeSample(Collection<Peer> peers) {
@@ -85,8 +79,7 @@ public final class LatencyMonitor {
     long elapsedMillis = TICK_MILLIS + Math.max(0, nowMillis - tickDueMillis);
     Health.Builder sample =
         Health.newBuilder()
-            .setLoopLagMs(
-                probes.stream().mapToLong(probe -> probe.getLagMillis(nowMillis)).min().orElse(0))
+            .setLoopLagMs(probes.listLagsMillis().stream().min(Long::compare).orElse(0L))
             .setRoundTripMs(
                 Medians.computeMedian(
                     peers.stream()
@@ -110,8 +103,7 @@ public final class LatencyMonitor {
     commandCount = newCommandCount;
     admissionMillis = newAdmissionMillis;
     addSample(sample.build());
-    // The lag counts from when the tick was due, so that it includes the pauses of a CPU limit.
-    probes.forEach(probe -> probe.sendProbe(tickDueMillis));
+    probes.startSample(tickDueMillis);
     tickDueMillis = nowMillis + TICK_MILLIS;
   }
 
@@ -134,31 +126,5 @@ public final class LatencyMonitor {
 
   private long getRecentMedian(ToLongFunction<Health> field) {
     return Medians.computeMedian(samples.stream().mapToLong(field));
-  }
-
-  /** Measures how long a task waits for one loop. At most one such task is queued. */
-  private static final class LagProbe {
-    private static final long PENDING = -1;
-
-    private final Loop loop;
-    private long dueMillis;
-    private volatile long lagMillis;
-
-    LagProbe(Loop loop) {
-      this.loop = loop;
-    }
-
-    long getLagMillis(long nowMillis) {
-      long measuredMillis = lagMillis;
-      return measuredMillis == PENDING ? nowMillis - dueMillis : measuredMillis;
-    }
-
-    void sendProbe(long newDueMillis) {
-      if (lagMillis != PENDING) {
-        lagMillis = PENDING;
-        dueMillis = newDueMillis;
-        loop.execute(() -> lagMillis = Math.max(0, loop.getMonotonicMillis() - newDueMillis));
-      }
-    }
   }
 }

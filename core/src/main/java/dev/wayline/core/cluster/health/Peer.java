@@ -1,6 +1,8 @@
 package dev.wayline.core.cluster.health;
 
 import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.expiry.PeerProgress;
+import dev.wayline.core.expiry.ServerStalls;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Heartbeat;
 import java.util.Collection;
@@ -29,6 +31,7 @@ public final class Peer {
   private static final int MAX_LISTED_PROCESS_COUNT = 64;
 
   public final String address;
+  public final PeerProgress progress;
 
   /** The newest heartbeat of the process that last answered at this address. */
   public Heartbeat heartbeat = Heartbeat.getDefaultInstance();
@@ -42,10 +45,6 @@ public final class Peer {
   public boolean isReportReadPending;
   public long reportExpiryMillis = Long.MIN_VALUE;
   public long roundTripMillis;
-  public long lastResponseMillis;
-
-  /** When its last heartbeat arrived on the connection that also carries its forwards. */
-  public long lastRequestMillis = Long.MIN_VALUE;
 
   /** A process that only the member list has shown may have served holders since this time. */
   public long discoveryStartMillis;
@@ -67,9 +66,6 @@ public final class Peer {
   /** The owners whose calls the peer sends through this server. */
   public List<String> relayedAddresses = List.of();
 
-  /** Like {@link #lastRequestMillis}, but for the servers whose calls the peer relays here. */
-  public long lastRelayedRequestMillis = Long.MIN_VALUE;
-
   public boolean hasSentHeartbeat;
   public @Nullable Cancellable pendingCall;
   private final SequencedMap<Long, Long> listingMillisByProcessId = new LinkedHashMap<>();
@@ -82,8 +78,9 @@ public final class Peer {
   private long reportMillis;
   private long ticksSinceReport;
 
-  public Peer(String address) {
+  public Peer(String address, ServerStalls stalls) {
     this.address = address;
+    this.progress = new PeerProgress(stalls, LatencyMonitor.TICK_MILLIS);
   }
 
   public boolean isReachable() {

@@ -1,10 +1,10 @@
 package dev.wayline.core.cluster.membership;
 
 import dev.wayline.core.async.Priority;
-import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.clock.ProcessClocks;
-import dev.wayline.core.clock.RootConflicts;
 import dev.wayline.core.cluster.health.Peer;
+import dev.wayline.core.expiry.GracePeriods;
+import dev.wayline.core.expiry.RootConflicts;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;

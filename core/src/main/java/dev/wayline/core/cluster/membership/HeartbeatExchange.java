@@ -1,10 +1,12 @@
 package dev.wayline.core.cluster.membership;
 
-import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.clock.ProcessClocks;
-import dev.wayline.core.cluster.health.LatencyMonitor;
+import dev.wayline.core.cluster.health.LoopProbes;
 import dev.wayline.core.cluster.health.Peer;
 import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.expiry.GracePeriods;
+import dev.wayline.core.expiry.InputProgress;
+import dev.wayline.core.expiry.PeerProgress;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
@@ -17,8 +19,8 @@ import dev.wayline.core.proto.PeerResponse;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HeartbeatExchange {
   private static final Logger logger = LoggerFactory.getLogger(HeartbeatExchange.class);
-
-  /** By then, a peer whose calls do not arrive has rerouted them. */
-  private static final long MAX_REQUEST_GAP_MILLIS = GracePeriods.MAX_GRACE_MILLIS;
 
   /** A new server waits 2.8 s for silent peers, and then reports once a second. */
   private static final long DISCOVERY_TIMEOUT_MILLIS = 6000;
@@ -44,6 +43,7 @@ final class HeartbeatExchange {
   private final Member self;
   private final long bucketId;
   private final PeerTransport transport;
+  private final LoopProbes probes;
   private final PeerAdmission admission;
   private final ConflictReports conflictReports;
   private final RunningPeerDetector runningPeers;
@@ -65,12 +65,18 @@ final class HeartbeatExchange {
   }
 
   HeartbeatExchange(
-      Storage storage, Member self, long bucketId, PeerTransport transport, Listener listener) {
+      Storage storage,
+      Member self,
+      long bucketId,
+      PeerTransport transport,
+      LoopProbes probes,
+      Listener listener) {
     this.storage = storage;
     this.loop = storage.loop();
     this.self = self;
     this.bucketId = bucketId;
     this.transport = transport;
+    this.probes = probes;
     this.admission = new PeerAdmission(storage, self);
     this.conflictReports = new ConflictReports(storage, self, admission, this::recordListedProcess);
     this.runningPeers = new RunningPeerDetector(storage, admission);
@@ -88,6 +94,7 @@ final class HeartbeatExchange {
   /** Obtains the proof for which an expiry waits: that no server holds an earlier renewal. */
   private void checkPeers() {
     conflictReports.readMembers();
+    probes.refreshProgress(this::publishEvidence);
     for (Peer peer : peers.values()) {
       if (peer.isReachable() && peer.pendingCall == null) {
         sendHeartbeat(peer, /* requestsHeartbeat= */ true);
@@ -142,7 +149,7 @@ final class HeartbeatExchange {
       // A server that keeps restarting must not extend the wait.
       peer.discoveryStartMillis = storage.stalls().getMembersHorizonMillis();
       peer.discoveryEndMillis = listingMillis + DISCOVERY_TIMEOUT_MILLIS;
-      publishPeerSilence();
+      publishEvidence();
     }
   }
 
@@ -164,7 +171,7 @@ final class HeartbeatExchange {
     }
     conflictReports.countTick(peers.values(), isServing);
     runningPeers.countTick(peers.values());
-    publishPeerSilence();
+    publishEvidence();
   }
 
   /** With {@code hasChanged}, it does not wait for the response to a peer's previous heartbeat. */
@@ -189,16 +196,17 @@ final class HeartbeatExchange {
     if (peer != null) {
       // Only a response proves that calls get through in this direction, and to which process.
       boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
-      if ((heartbeat.getRequestsHeartbeat() || !(isKnownProcess && peer.isReachable()))
-          && peer.pendingCall == null) {
-        sendHeartbeat(peer, /* requestsHeartbeat= */ false);
+      if (!(isKnownProcess && peer.isReachable())) {
+        sendHeartbeatUnlessPending(peer);
+      } else if (heartbeat.getRequestsHeartbeat()) {
+        probes.refreshProgress(() -> sendHeartbeatUnlessPending(peer));
       }
       if (isKnownProcess) {
         acceptHeartbeat(peer, heartbeat);
       }
       recordRequest(peer, heartbeat, isKnownProcess);
     }
-    Heartbeat.Builder response = createHeartbeat(heartbeat);
+    Heartbeat.Builder response = createHeartbeat(heartbeat.getAddress(), heartbeat);
     response.setHasNoRoute(peer != null && ConflictReports.hasNoRoute(peer, peers.values()));
     if (heartbeat.getIsHandshake()) {
       response.setClockReadings(storage.processClocks().exportReadings(loop));
@@ -217,7 +225,13 @@ final class HeartbeatExchange {
 
   private void addPeer(String address) {
     if (!address.equals(self.getAddress())) {
-      peers.computeIfAbsent(address, Peer::new);
+      peers.computeIfAbsent(address, _ -> new Peer(address, storage.stalls()));
+    }
+  }
+
+  private void sendHeartbeatUnlessPending(Peer peer) {
+    if (peer.pendingCall == null) {
+      sendHeartbeat(peer, /* requestsHeartbeat= */ false);
     }
   }
 
@@ -227,11 +241,13 @@ final class HeartbeatExchange {
     }
     peer.hasSentHeartbeat = true;
     Heartbeat.Builder heartbeat =
-        createHeartbeat(null)
+        createHeartbeat(peer.address, null)
             .setIsHandshake(!peer.isReachable())
             .setRequestsHeartbeat(requestsHeartbeat)
             .addAllRelayedAddresses(listAddressesBehind(peer));
-    findOldestRelayedRequestMillis(peer)
+    streamRelayedPeers(peer.address)
+        .mapToLong(PeerProgress::getRequestMillis)
+        .min()
         .ifPresent(millis -> heartbeat.setRelayedRequestAgeMs(heartbeat.getMonotonicMs() - millis));
     PeerRequest request =
         PeerRequest.newBuilder().setBucketId(bucketId).setHeartbeat(heartbeat).build();
@@ -246,7 +262,7 @@ final class HeartbeatExchange {
                 peer.roundTripMillis = loop.getMonotonicMillis() - heartbeat.getMonotonicMs();
                 peer.recordHeartbeatResult(/* isImmediateFailure= */ false);
                 acceptResponse(peer, response, heartbeat.getMonotonicMs());
-                publishPeerSilence();
+                publishEvidence();
               }
 
               @Override
@@ -257,7 +273,7 @@ final class HeartbeatExchange {
                 markUnreachable(peer.address);
               }
             });
-    publishPeerSilence();
+    publishEvidence();
   }
 
   private List<String> listAddressesBehind(Peer relay) {
@@ -269,14 +285,12 @@ final class HeartbeatExchange {
         .toList();
   }
 
-  /** Considers the peers that send their calls for {@code owner} through this server. */
-  private OptionalLong findOldestRelayedRequestMillis(Peer owner) {
-    long minMillis = loop.getMonotonicMillis() - MAX_REQUEST_GAP_MILLIS;
+  /** Returns the peers that send their calls for {@code ownerAddress} through this server. */
+  private Stream<PeerProgress> streamRelayedPeers(String ownerAddress) {
     return peers.values().stream()
-        .filter(peer -> peer.relayedAddresses.contains(owner.address))
-        .mapToLong(peer -> peer.lastRequestMillis)
-        .filter(millis -> millis > minMillis)
-        .min();
+        .filter(peer -> peer.relayedAddresses.contains(ownerAddress))
+        .map(peer -> peer.progress)
+        .filter(progress -> progress.isCalling(loop.getMonotonicMillis()));
   }
 
   private void acceptResponse(Peer peer, PeerResponse response, long requestMillis) {
@@ -285,7 +299,8 @@ final class HeartbeatExchange {
       peer.clearRefusals();
     } else if (response.hasHeartbeat() && admission.tryAdmit(heartbeat.getProcessId())) {
       if (heartbeat.getAddress().equals(peer.address)) {
-        recordResponseGap(peer, heartbeat);
+        boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
+        peer.progress.recordResponse(isKnownProcess, loop.getMonotonicMillis());
         peer.markReachable();
         peer.answeredRequestMillis = requestMillis;
         peer.reportedOwners = heartbeat.getOwnersList();
@@ -308,83 +323,61 @@ final class HeartbeatExchange {
     markUnreachable(peer.address);
   }
 
-  /** The clients of a lost peer must reconnect before they can renew, whoever owns their keys. */
   private void recordLoss(Peer peer) {
-    long nowMillis = loop.getMonotonicMillis();
-    storage
-        .stalls()
-        .addGracePeriod(
-            peer.lastResponseMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
-    publishPeerSilence();
+    peer.progress.recordLoss(loop.getMonotonicMillis());
+    publishEvidence();
   }
 
   private void recordRequest(Peer peer, Heartbeat request, boolean isKnownProcess) {
     long nowMillis = loop.getMonotonicMillis();
     boolean isSameCaller = request.getProcessId() == peer.callerProcessId;
-    if ((isKnownProcess || isSameCaller)
-        && peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
-      storage.stalls().recordTick(peer.lastRequestMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
-    }
-    peer.lastRequestMillis = nowMillis;
+    peer.progress.recordRequest(isKnownProcess || isSameCaller, nowMillis);
     peer.isUnconfirmed &= request.getProcessId() != peer.processId;
     if (!isSameCaller || request.getSequence() > peer.callerSequence) {
       peer.callerProcessId = request.getProcessId();
       peer.callerSequence = request.getSequence();
       peer.relayedAddresses = request.getRelayedAddressesList();
-      recordRelayedRequest(peer, request, nowMillis);
+      if (request.hasRelayedRequestAgeMs()) {
+        peer.progress.recordRelayedRequest(request.getRelayedRequestAgeMs(), nowMillis);
+      } else {
+        peer.progress.clearRelayedRequest();
+      }
       if (!isKnownProcess) {
         // A process that this server cannot call has holders too.
+        recordInput(peer, request);
         conflictReports.acceptHeartbeat(peer, request, peers.values());
       }
     }
-    publishPeerSilence();
+    publishEvidence();
   }
 
-  /** A gap between the requests that {@code relay} receives is a stall, like one in its own. */
-  private void recordRelayedRequest(Peer relay, Heartbeat request, long nowMillis) {
-    long previousMillis = relay.lastRelayedRequestMillis;
-    if (!request.hasRelayedRequestAgeMs()) {
-      relay.lastRelayedRequestMillis = Long.MIN_VALUE;
-      return;
-    }
-    long ageMillis = request.getRelayedRequestAgeMs();
-    relay.lastRelayedRequestMillis = nowMillis - ageMillis;
-    if (previousMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
-      long dueMillis = previousMillis + LatencyMonitor.TICK_MILLIS;
-      long graceEndMillis =
-          GracePeriods.computeGraceEndMillis(dueMillis, relay.lastRelayedRequestMillis);
-      storage.stalls().addGracePeriod(previousMillis, graceEndMillis, nowMillis);
-    }
+  /** Release 0.4.0 reports no progress, and only the lag of its least busy loop. */
+  private void recordInput(Peer peer, Heartbeat heartbeat) {
+    peer.progress.setInput(
+        heartbeat.hasInputAgeMs()
+            ? new InputProgress(
+                loop.getMonotonicMillis() - heartbeat.getInputAgeMs(), heartbeat.getInputLagMs())
+            : new InputProgress(Long.MAX_VALUE, heartbeat.getHealth().getLoopLagMs()));
   }
 
   /** Delays deadlines until each peer is heard after them, since it may hold a renewal. */
-  private void publishPeerSilence() {
+  private void publishEvidence() {
     long nowMillis = loop.getMonotonicMillis();
     long startMillis = runningPeers.getSilenceStartMillis(peers.values(), nowMillis);
+    InputProgress input = probes.getProgress();
     for (Peer peer : peers.values()) {
-      if (peer.isReachable() && peer.pendingCall != null) {
-        startMillis = Math.min(startMillis, peer.lastResponseMillis);
-      }
-      if (peer.lastRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
-        startMillis = Math.min(startMillis, peer.lastRequestMillis);
-      }
-      if (peer.lastRelayedRequestMillis > nowMillis - MAX_REQUEST_GAP_MILLIS) {
-        startMillis = Math.min(startMillis, peer.lastRelayedRequestMillis);
+      boolean isResponseDue = peer.isReachable() && peer.pendingCall != null;
+      startMillis =
+          Math.min(startMillis, peer.progress.getSilenceStartMillis(isResponseDue, nowMillis));
+      if (peer.isReachable() || peer.progress.isCalling(nowMillis)) {
+        input = input.combineWith(peer.progress.getInput());
       }
       if (nowMillis < peer.discoveryEndMillis && peer.findRoute(peers.values()).isEmpty()) {
         startMillis = Math.min(startMillis, peer.discoveryStartMillis);
       }
     }
     storage.stalls().setPeerSilenceStart(startMillis);
-  }
-
-  /** While a peer was silent, the renewals that it had received could not arrive either. */
-  private void recordResponseGap(Peer peer, Heartbeat heartbeat) {
-    long nowMillis = loop.getMonotonicMillis();
-    if (heartbeat.getProcessId() == peer.heartbeat.getProcessId()) {
-      storage.stalls().recordTick(peer.lastResponseMillis, LatencyMonitor.TICK_MILLIS, nowMillis);
-    }
-    peer.lastResponseMillis = nowMillis;
+    storage.stalls().recordInput(input, nowMillis);
   }
 
   /** Adopts the sender's active level, and returns whether both servers support the higher one. */
@@ -410,15 +403,22 @@ final class HeartbeatExchange {
         || heartbeat.getSequence() > previous.getSequence()) {
       peer.heartbeat = heartbeat;
       peer.processId = heartbeat.getProcessId();
+      recordInput(peer, heartbeat);
       conflictReports.acceptHeartbeat(peer, heartbeat, peers.values());
       listener.onHeartbeat(heartbeat);
     }
     listener.onPeerUpdate(peer, previous);
   }
 
-  private Heartbeat.Builder createHeartbeat(@Nullable Heartbeat request) {
+  private Heartbeat.Builder createHeartbeat(String receiverAddress, @Nullable Heartbeat request) {
+    InputProgress input =
+        streamRelayedPeers(receiverAddress)
+            .map(PeerProgress::getInput)
+            .reduce(probes.getProgress(), InputProgress::combineWith);
     return listener
         .describeServer(request)
+        .setInputAgeMs(loop.getMonotonicMillis() - input.processedMillis())
+        .setInputLagMs(input.lagMillis())
         .setAddress(self.getAddress())
         .setProcessId(self.getProcessId())
         .setSequence(++heartbeatCount)

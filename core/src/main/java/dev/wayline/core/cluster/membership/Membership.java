@@ -5,6 +5,7 @@ import static dev.wayline.core.cluster.health.LatencyMonitor.TICK_MILLIS;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.cluster.health.LatencyMonitor;
+import dev.wayline.core.cluster.health.LoopProbes;
 import dev.wayline.core.cluster.health.Peer;
 import dev.wayline.core.cluster.health.StoreIsolationDetector;
 import dev.wayline.core.cluster.health.StoreMonitor;
@@ -12,6 +13,8 @@ import dev.wayline.core.cluster.health.WeightController;
 import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.cluster.placement.PlacementPlanner;
 import dev.wayline.core.cluster.placement.SlotLoads;
+import dev.wayline.core.expiry.Outage;
+import dev.wayline.core.expiry.OutageTracker;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
@@ -23,7 +26,6 @@ import dev.wayline.core.proto.Heartbeat.StoreStatus;
 import dev.wayline.core.proto.Members.Member;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
-import dev.wayline.core.runtime.Outage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -54,6 +56,7 @@ public final class Membership {
   private final ClockRecorder clockRecorder;
   private final StoreMonitor storeMonitor;
   private final StoreIsolationDetector isolationDetector;
+  private final LoopProbes probes;
   private final LatencyMonitor latencyMonitor;
   private final OutageTracker outages;
   private final PlacementPlanner planner;
@@ -119,8 +122,10 @@ public final class Membership {
             .setProcessId(storage.processClocks().getLocalProcessId())
             .setMaxFeatureLevel(storage.featureLevel().getMaxLevel())
             .build();
+    this.probes = new LoopProbes(loop, loops);
     this.heartbeats =
-        new HeartbeatExchange(storage, self, format.getBucketId(), transport, new ViewGossip());
+        new HeartbeatExchange(
+            storage, self, format.getBucketId(), transport, probes, new ViewGossip());
     this.peers = heartbeats.getPeers();
     this.registry =
         new MemberRegistry(
@@ -133,7 +138,7 @@ public final class Membership {
     this.clockRecorder = new ClockRecorder(storage);
     this.storeMonitor = new StoreMonitor(storage);
     this.isolationDetector = new StoreIsolationDetector(storeMonitor, peers);
-    this.latencyMonitor = new LatencyMonitor(loop, loops, storage.counters());
+    this.latencyMonitor = new LatencyMonitor(loop, probes, storage.counters());
     this.outages = new OutageTracker(loop);
     this.planner = new PlacementPlanner(address, format);
     this.slotLoads = slotLoads;
@@ -283,7 +288,7 @@ public final class Membership {
           weights.getChangeReason());
     }
     ServerStatus.Builder health =
-        ServerStatus.newBuilder().addAllLoopLagsMs(latencyMonitor.listLoopLagsMillis());
+        ServerStatus.newBuilder().addAllLoopLagsMs(probes.listLagsMillis());
     peers.stream()
         .filter(Peer::isReachable)
         .forEach(peer -> health.putPeerRoundTripsMs(peer.address, peer.roundTripMillis));

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class LatencyMonitorTest {
   private final ScriptedStore loop = new ScriptedStore();
   private final Counters counters = new Counters();
-  private final LatencyMonitor monitor = new LatencyMonitor(loop, List.of(), counters);
+  private final LatencyMonitor monitor =
+      new LatencyMonitor(loop, new LoopProbes(loop, List.of()), counters);
 
   @Test
   void lateWritesAtTheStartOfAnOutageDoNotMakeAServerLookSlow() {

@@ -1,4 +1,4 @@
-package dev.wayline.core.runtime;
+package dev.wayline.core.expiry;
 
 /**
  * The latest period, on this server's monotonic clock, in which no server is known to have been
@@ -16,7 +16,7 @@ public record Outage(long startMillis, long endMillis, long graceEndMillis) {
     return endMillis == ONGOING;
   }
 
-  long getOverlapMillis(long fromMillis, long toMillis) {
+  public long getOverlapMillis(long fromMillis, long toMillis) {
     long overlapStartMillis = Math.max(startMillis, fromMillis);
     long overlapEndMillis = Math.min(endMillis, toMillis);
     return overlapEndMillis > overlapStartMillis ? overlapEndMillis - overlapStartMillis : 0;

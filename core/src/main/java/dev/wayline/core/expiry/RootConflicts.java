@@ -1,4 +1,4 @@
-package dev.wayline.core.clock;
+package dev.wayline.core.expiry;
 
 import dev.wayline.core.proto.ConflictReport;
 import java.util.HashMap;

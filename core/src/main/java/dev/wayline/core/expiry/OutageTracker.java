@@ -1,9 +1,7 @@
-package dev.wayline.core.cluster.membership;
+package dev.wayline.core.expiry;
 
-import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.OutageReport;
-import dev.wayline.core.runtime.Outage;
 
 /**
  * Derives the cluster's latest {@link Outage}. A server knows only when it could not commit itself:
@@ -12,7 +10,7 @@ import dev.wayline.core.runtime.Outage;
  *
  * <p>An error makes leases expire late, or interrupts jobs. It cannot make a lease expire early.
  */
-final class OutageTracker {
+public final class OutageTracker {
   private final Loop loop;
   private long startMillis;
   private long endMillis = Outage.ONGOING;
@@ -23,12 +21,12 @@ final class OutageTracker {
 
   private boolean isStoreSilent;
 
-  OutageTracker(Loop loop) {
+  public OutageTracker(Loop loop) {
     this.loop = loop;
     this.startMillis = loop.getMonotonicMillis();
   }
 
-  Outage getOutage() {
+  public Outage getOutage() {
     long graceEndMillis =
         endMillis == Outage.ONGOING ? Long.MIN_VALUE : endMillis + GracePeriods.MAX_GRACE_MILLIS;
     return new Outage(startMillis, endMillis, Math.max(graceEndMillis, ownGraceEndMillis));
@@ -38,7 +36,7 @@ final class OutageTracker {
    * Runs once a tick from when the server has joined. {@code silentMillis} is 0 unless the store
    * counts as silent.
    */
-  void recordStoreSilence(long silentMillis) {
+  public void recordStoreSilence(long silentMillis) {
     long nowMillis = loop.getMonotonicMillis();
     if (silentMillis > 0) {
       // Unless holders had time to renew in between, the previous outage continues.
@@ -55,7 +53,7 @@ final class OutageTracker {
     isStoreSilent = silentMillis > 0;
   }
 
-  OutageReport createReport() {
+  public OutageReport createReport() {
     long nowMillis = loop.getMonotonicMillis();
     OutageReport.Builder report = OutageReport.newBuilder();
     if (isStartKnown) {
@@ -68,7 +66,7 @@ final class OutageTracker {
     return report.build();
   }
 
-  void acceptReport(OutageReport report) {
+  public void acceptReport(OutageReport report) {
     if (isStoreSilent) {
       return;
     }

@@ -1,6 +1,5 @@
-package dev.wayline.core.runtime;
+package dev.wayline.core.expiry;
 
-import dev.wayline.core.clock.GracePeriods;
 import dev.wayline.core.proto.RootVersion;
 
 /**
@@ -10,24 +9,24 @@ import dev.wayline.core.proto.RootVersion;
  * <p>It trails the newest version by {@link #MIN_LAG_MILLIS}, in which holders could renew. A long
  * gap between two versions may have been a stall, so only a part of it counts.
  */
-final class FailoverGraceCutoff {
+public final class FailoverGraceCutoff {
   private static final long MAX_STEP_MILLIS = GracePeriods.MAX_GRACE_MILLIS;
   private static final long MIN_LAG_MILLIS = 3 * GracePeriods.MAX_GRACE_MILLIS;
 
   private long versionMillis;
   private long horizonMillis;
 
-  FailoverGraceCutoff(RootVersion loaded) {
+  public FailoverGraceCutoff(RootVersion loaded) {
     versionMillis = loaded.getClockMs();
     horizonMillis = versionMillis - MIN_LAG_MILLIS - loaded.getFailoverGraceCutoffLagMs();
   }
 
-  long getMillis() {
+  public long getMillis() {
     return horizonMillis;
   }
 
   /** Advances to the next {@code version}, whose earliest deadline is {@code deadlineMillis}. */
-  void stampVersion(RootVersion.Builder version, long deadlineMillis) {
+  public void stampVersion(RootVersion.Builder version, long deadlineMillis) {
     long stepMillis = Math.min(version.getClockMs() - versionMillis, MAX_STEP_MILLIS);
     versionMillis = version.getClockMs();
     horizonMillis =

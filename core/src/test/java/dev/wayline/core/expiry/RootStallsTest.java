@@ -1,12 +1,13 @@
-package dev.wayline.core.runtime;
+package dev.wayline.core.expiry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wayline.core.clock.ServerStalls;
 import org.junit.jupiter.api.Test;
 
 class RootStallsTest {
   private static final long DEADLINE_MILLIS = 10_000;
+
+  private int commitRequestCount;
 
   @Test
   void abandonedCommitOfAnotherRootDoesNotDelayADeadlineForEver() {
@@ -15,14 +16,20 @@ class RootStallsTest {
     root.recordCommitStart(10_010);
     new RootStalls(0, server, 0).recordCommitStart(10_030);
     root.recordCommit(10_010, 10_070);
-    assertThat(root.needsCommit(DEADLINE_MILLIS, 10_100)).isFalse();
-    assertThat(root.getHorizonMillis(11_100)).isLessThan(DEADLINE_MILLIS);
+    assertThat(tryExpire(root, 10_100)).isFalse();
+    assertThat(commitRequestCount).isZero();
 
-    assertThat(root.needsCommit(DEADLINE_MILLIS, 11_100)).isTrue();
+    assertThat(tryExpire(root, 11_100)).isFalse();
+    assertThat(commitRequestCount).isOne();
 
     root.recordCommitStart(11_100);
     root.recordCommit(11_100, 11_160);
-    assertThat(root.needsCommit(DEADLINE_MILLIS, 13_000)).isFalse();
-    assertThat(root.getHorizonMillis(14_200)).isGreaterThan(DEADLINE_MILLIS);
+    assertThat(tryExpire(root, 13_000)).isFalse();
+    assertThat(commitRequestCount).isOne();
+    assertThat(tryExpire(root, 14_200)).isTrue();
+  }
+
+  private boolean tryExpire(RootStalls root, long nowMillis) {
+    return root.tryExpire(DEADLINE_MILLIS, nowMillis, () -> commitRequestCount++);
   }
 }

@@ -1,22 +1,22 @@
-package dev.wayline.core.runtime;
+package dev.wayline.core.expiry;
 
-import dev.wayline.core.clock.GracePeriods;
-import dev.wayline.core.clock.ServerStalls;
+import dev.wayline.core.expiry.ExpiryEvidence.RootEvidence;
 
 /**
- * Applies {@link GracePeriods} to one root, across its reloads. Its own loads and commits are
- * stalls too, since one endpoint may be down, or one prefix throttled, while other roots commit.
+ * Collects the {@link ExpiryEvidence} of one root, across its reloads. Its own loads and commits
+ * are stalls too, since one endpoint may be down, or one prefix throttled, while other roots
+ * commit.
  *
  * <p>Only a write reveals an outage, so any time since the start of the root's last successful
  * commit may belong to one. A deadline in that time waits for the next commit. Times are monotonic.
  */
-final class RootStalls {
+public final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
   private final long rootHash;
   private final long creationMillis;
   private final ServerStalls serverStalls;
-  private final GracePeriods gracePeriods = new GracePeriods();
+  private GracePeriods gracePeriods = GracePeriods.EMPTY;
 
   /** The latest time at which the root is known to have been able to commit. */
   private long provenMillis;
@@ -32,7 +32,7 @@ final class RootStalls {
   /** The latest deadline that a change of owner does not delay. */
   private long inheritedHorizonMillis = GracePeriods.UNKNOWN_START;
 
-  RootStalls(long rootHash, ServerStalls serverStalls, long nowMillis) {
+  public RootStalls(long rootHash, ServerStalls serverStalls, long nowMillis) {
     this.rootHash = rootHash;
     this.creationMillis = nowMillis;
     this.serverStalls = serverStalls;
@@ -41,27 +41,27 @@ final class RootStalls {
   }
 
   /** Notes a change of owner. The previous owner's commits may have been stalled for any time. */
-  void recordMove(long moveMillis, long nowMillis) {
+  public void recordMove(long moveMillis, long nowMillis) {
     provenMillis = GracePeriods.UNKNOWN_START;
-    gracePeriods.addPeriod(provenMillis, moveMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
+    addGracePeriod(moveMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
   }
 
   /** Makes the deadlines after {@code timeMillis} wait for the next commit. */
-  void requireCommitAfter(long timeMillis) {
+  public void requireCommitAfter(long timeMillis) {
     provenMillis = Math.min(provenMillis, timeMillis);
   }
 
   /** A store error before a new owner's first commit shows that the earlier stall has not ended. */
-  void recordFailedRequest() {
+  public void recordFailedRequest() {
     isStallInherited = provenMillis == GracePeriods.UNKNOWN_START;
   }
 
   /** After a failure, the stall counts from the first load or commit. */
-  void recordLoadStart(long nowMillis) {
+  public void recordLoadStart(long nowMillis) {
     pendingSinceMillis = Math.min(pendingSinceMillis, nowMillis);
   }
 
-  void recordLoad(boolean hasDeadlines, long nowMillis) {
+  public void recordLoad(boolean hasDeadlines, long nowMillis) {
     endStall(nowMillis);
     // Without a deadline, no holder was affected by the stalls so far.
     skippedGraceEndMillis =
@@ -71,69 +71,76 @@ final class RootStalls {
   }
 
   /** {@code horizonMillis} is the loaded version's {@link FailoverGraceCutoff}. */
-  void setInheritedHorizon(long horizonMillis) {
+  public void setInheritedHorizon(long horizonMillis) {
     inheritedHorizonMillis = horizonMillis;
   }
 
-  void recordCommitStart(long nowMillis) {
+  public void recordCommitStart(long nowMillis) {
     pendingSinceMillis = Math.min(pendingSinceMillis, nowMillis);
     serverStalls.recordCommitStart(nowMillis);
   }
 
-  void recordCommit(long startMillis, long nowMillis) {
+  public void recordCommit(long startMillis, long nowMillis) {
     endStall(nowMillis);
     provenMillis = startMillis;
     serverStalls.recordCommit(startMillis, nowMillis);
   }
 
   /** Passes the stall of a root that is evicted during its load on to the root's next load. */
-  void recordEviction(long nowMillis) {
+  public void recordEviction(long nowMillis) {
     if (pendingSinceMillis != NONE) {
       serverStalls.addGracePeriod(provenMillis, computeGraceEndMillis(nowMillis), nowMillis);
     }
   }
 
-  /** Returns whether {@code deadlineMillis} waits for a commit that nothing has started. */
-  boolean needsCommit(long deadlineMillis, long nowMillis) {
-    // The commit that began the server's stall may have been abandoned, so only another can end it.
-    return pendingSinceMillis == NONE
-        && (deadlineMillis > provenMillis || serverStalls.isInLongStall(nowMillis));
-  }
-
-  void requestPeerCheck(long deadlineMillis, long nowMillis) {
+  /**
+   * Returns whether a row with {@code deadlineMillis} may expire now. Otherwise it asks for the
+   * evidence that is missing, which may run {@code requestCommit}.
+   */
+  public boolean tryExpire(long deadlineMillis, long nowMillis, Runnable requestCommit) {
+    ExpiryEvidence evidence = collectEvidence(nowMillis);
+    if (ExpiryRule.computeEarliestExpiry(deadlineMillis, evidence) <= nowMillis) {
+      return true;
+    }
     serverStalls.requestPeerCheck(deadlineMillis, nowMillis);
+    if (!ExpiryRule.isAwaitingCommit(deadlineMillis, evidence.root())) {
+      long graceEndMillis = ExpiryRule.computeGraceEndMillis(deadlineMillis, evidence);
+      serverStalls.requestPeerCheck(
+          graceEndMillis + evidence.server().input().getTransitMillis(), nowMillis);
+    }
+    // The commit that began the server's stall may have been abandoned, so only another can end it.
+    if (pendingSinceMillis == NONE
+        && (deadlineMillis > provenMillis || serverStalls.isInLongStall(nowMillis))) {
+      requestCommit.run();
+    }
+    return false;
   }
 
   /** Returns whether an eviction, which discards this object, could shorten a grace period. */
-  boolean mayDelayDeadline(long deadlineMillis, long nowMillis) {
+  public boolean mayDelayDeadline(long deadlineMillis, long nowMillis) {
     return deadlineMillis <= Math.max(nowMillis, gracePeriods.getLatestEndMillis());
   }
 
   /** Returns the end of the root's own last grace period. */
-  long getGraceEndMillis() {
+  public long getGraceEndMillis() {
     return gracePeriods.getLatestEndMillis();
   }
 
-  /** Returns the latest deadline whose row may expire now. */
-  long getHorizonMillis(long nowMillis) {
-    long timeMillis = Math.max(nowMillis, skippedGraceEndMillis);
-    long rootMillis = Math.min(provenMillis, gracePeriods.getHorizonMillis(timeMillis));
-    return Math.min(
-        rootMillis == GracePeriods.UNKNOWN_START ? inheritedHorizonMillis : rootMillis,
-        getServerHorizonMillis(timeMillis, nowMillis));
+  private ExpiryEvidence collectEvidence(long nowMillis) {
+    return new ExpiryEvidence(
+        new RootEvidence(provenMillis, gracePeriods, inheritedHorizonMillis, skippedGraceEndMillis),
+        serverStalls.collectEvidence(rootHash, creationMillis, nowMillis));
   }
 
-  /** The control loop passes a new server's stall from one horizon to the next, in this order. */
-  private long getServerHorizonMillis(long timeMillis, long nowMillis) {
-    // Before creationMillis, this server wrote nothing that could block another's renewals.
-    long horizonMillis = Math.max(creationMillis, serverStalls.getMembersHorizonMillis());
-    horizonMillis = Math.min(horizonMillis, serverStalls.getHorizonMillis(timeMillis));
-    return Math.min(
-        horizonMillis, serverStalls.getConflicts().getHorizonMillis(rootHash, nowMillis));
+  private void addGracePeriod(long graceEndMillis, long nowMillis) {
+    if (graceEndMillis > nowMillis) {
+      long obsoleteMillis = serverStalls.getObsoleteMillis(nowMillis);
+      gracePeriods = gracePeriods.withPeriod(provenMillis, graceEndMillis, obsoleteMillis);
+    }
   }
 
   private void endStall(long nowMillis) {
-    gracePeriods.addPeriod(provenMillis, computeGraceEndMillis(nowMillis), nowMillis);
+    addGracePeriod(computeGraceEndMillis(nowMillis), nowMillis);
     pendingSinceMillis = NONE;
     isStallInherited = false;
   }

@@ -1,18 +1,16 @@
-package dev.wayline.core.runtime;
+package dev.wayline.core.expiry;
 
-import dev.wayline.core.clock.GracePeriods;
-import dev.wayline.core.clock.ServerStalls;
 import dev.wayline.core.port.Loop;
 
 /**
- * One loop's monotonic time, stopped during each {@link Outage}. The loop's {@link RootClock}s run
- * on it. It can only fall behind monotonic time, so it makes nothing expire early. That needs one
- * instance for each loop: a stop or a restart that another thread published late would move it.
+ * One loop's monotonic time, stopped during each {@link Outage}. The loop's root clocks run on it.
+ * It can only fall behind monotonic time, so it makes nothing expire early. That needs one instance
+ * for each loop: a stop or a restart that another thread published late would move it.
  *
  * <p>It reports the outages, and the pauses of its loop, to {@link ServerStalls}.
  */
-final class ServiceClock {
-  static final long TICK_MILLIS = 500;
+public final class ServiceClock {
+  public static final long TICK_MILLIS = 500;
 
   private final Loop loop;
   private final ServerStalls stalls;
@@ -22,7 +20,7 @@ final class ServiceClock {
   private long endedPauseMillis;
   private long tickMillis;
 
-  ServiceClock(Loop loop, ServerStalls stalls, Runnable onTick) {
+  public ServiceClock(Loop loop, ServerStalls stalls, Runnable onTick) {
     this.loop = loop;
     this.stalls = stalls;
     this.onTick = onTick;
@@ -30,7 +28,7 @@ final class ServiceClock {
     loop.execute(this::runTick);
   }
 
-  void setOutage(Outage newOutage) {
+  public void setOutage(Outage newOutage) {
     long nowMillis = loop.getMonotonicMillis();
     endedPauseMillis = getPausedMillis(nowMillis);
     pauseStartMillis = nowMillis;
@@ -38,12 +36,12 @@ final class ServiceClock {
     stalls.addGracePeriod(GracePeriods.UNKNOWN_START, outage.graceEndMillis(), nowMillis);
   }
 
-  Outage getOutage() {
+  public Outage getOutage() {
     return outage;
   }
 
   /** Returns the total time for which this clock has stood still up to the present time. */
-  long getPausedMillis(long nowMillis) {
+  public long getPausedMillis(long nowMillis) {
     return endedPauseMillis + (outage.isOngoing() ? nowMillis - pauseStartMillis : 0);
   }
 

@@ -1,4 +1,4 @@
-package dev.wayline.core.clock;
+package dev.wayline.core.expiry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +29,18 @@ class ServerStallsTest {
     stalls.recordCommit(10_000, 11_600);
 
     assertThat(stalls.getHorizonMillis(14_599)).isLessThan(DEADLINE_MILLIS);
+  }
+
+  @Test
+  void progressCountsAgainOnlyAGracePeriodAfterAnOverload() {
+    stalls.recordInput(new InputProgress(9_000, 10), 9_000);
+    stalls.recordInput(new InputProgress(19_000, 1_000), 20_000);
+    stalls.recordInput(new InputProgress(22_999, 10), 23_000);
+    assertThat(stalls.getObsoleteMillis(23_000)).isLessThan(9_000);
+
+    stalls.recordInput(new InputProgress(23_000, 0), 23_000);
+
+    assertThat(stalls.getObsoleteMillis(23_000)).isEqualTo(23_000);
   }
 
   @Test

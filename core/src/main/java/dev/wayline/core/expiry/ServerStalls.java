@@ -1,0 +1,168 @@
+package dev.wayline.core.expiry;
+
+import com.google.common.primitives.Longs;
+import dev.wayline.core.expiry.ExpiryEvidence.ServerEvidence;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stalls that delay the expiries of all of a server's roots: outages, pauses of a loop or a
+ * peer, and times in which commits were pending and none succeeded. Times are monotonic.
+ * Thread-safe.
+ */
+public final class ServerStalls {
+  private static final long NONE = Long.MAX_VALUE;
+  private static final long MAX_LEAD_MILLIS = 1000;
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 100;
+
+  private final RootConflicts conflicts = new RootConflicts();
+
+  private GracePeriods gracePeriods = GracePeriods.EMPTY;
+
+  /** Of all servers. It stands still during an overload. */
+  private volatile InputProgress input = InputProgress.UNLIMITED;
+
+  /** The loops must get to this time for an overload to be over. */
+  private long overloadEndMillis = Long.MIN_VALUE;
+
+  /** No commit that started at or after this time has succeeded, although one is pending. */
+  private long stallStartMillis = NONE;
+
+  private long latestCommitStartMillis = Long.MIN_VALUE;
+
+  /** Since when a peer may hold a renewal that has not arrived, or {@link Long#MAX_VALUE}. */
+  private long peerSilenceStartMillis = NONE;
+
+  private @Nullable Runnable checkPeers;
+  private long peerCheckMillis = Long.MIN_VALUE;
+  private long membersHorizonMillis = NONE;
+
+  public RootConflicts getConflicts() {
+    return conflicts;
+  }
+
+  public synchronized void setPeerSilenceStart(long startMillis) {
+    peerSilenceStartMillis = startMillis;
+  }
+
+  /**
+   * Takes the progress of all servers. Loops that lag for a second make renewals time out, so their
+   * progress counts again only once they have kept up for a whole grace period.
+   */
+  public synchronized void recordInput(InputProgress progress, long nowMillis) {
+    if (progress.lagMillis() >= GracePeriods.LONG_STALL_MILLIS) {
+      overloadEndMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
+    }
+    if (progress.processedMillis() >= overloadEndMillis) {
+      input = progress;
+    } else {
+      long processedMillis = Math.min(input.processedMillis(), progress.processedMillis());
+      long lagMillis = Math.max(input.lagMillis(), progress.lagMillis());
+      input =
+          new InputProgress(processedMillis, Math.min(lagMillis, GracePeriods.LONG_STALL_MILLIS));
+    }
+  }
+
+  /**
+   * {@code checkPeers} starts a round of probes and heartbeats and a read of members, from any
+   * thread.
+   */
+  public synchronized void enablePeerChecks(Runnable checkPeers, long nowMillis) {
+    this.checkPeers = checkPeers;
+    membersHorizonMillis = nowMillis;
+  }
+
+  /** Starts a check if {@code timeMillis} has passed, unless one has started since or recently. */
+  synchronized void requestPeerCheck(long timeMillis, long nowMillis) {
+    if (checkPeers != null
+        && timeMillis <= nowMillis
+        && peerCheckMillis < Math.min(timeMillis, nowMillis - MIN_CHECK_INTERVAL_MILLIS)) {
+      peerCheckMillis = nowMillis;
+      checkPeers.run();
+    }
+  }
+
+  public synchronized void recordMembersRead(long startMillis) {
+    membersHorizonMillis = Math.max(membersHorizonMillis, startMillis);
+  }
+
+  /** Returns the time after which an unknown server may have started. */
+  public synchronized long getMembersHorizonMillis() {
+    return membersHorizonMillis;
+  }
+
+  synchronized void recordCommitStart(long nowMillis) {
+    stallStartMillis = Math.min(stallStartMillis, nowMillis);
+    latestCommitStartMillis = Math.max(latestCommitStartMillis, nowMillis);
+  }
+
+  /** A reply can be late, so a success proves only that the store worked at {@code startMillis}. */
+  synchronized void recordCommit(long startMillis, long nowMillis) {
+    if (startMillis >= stallStartMillis) {
+      long graceEndMillis = GracePeriods.computeGraceEndMillis(stallStartMillis, nowMillis);
+      addGracePeriod(estimateStartMillis(nowMillis), graceEndMillis, nowMillis);
+      stallStartMillis = latestCommitStartMillis > startMillis ? startMillis + 1 : NONE;
+    }
+  }
+
+  /** Counts the lateness of an event that was due {@code intervalMillis} after the previous one. */
+  void recordTick(long previousMillis, long intervalMillis, long nowMillis) {
+    long graceEndMillis =
+        GracePeriods.computeGraceEndMillis(previousMillis + intervalMillis, nowMillis);
+    addGracePeriod(previousMillis, graceEndMillis, nowMillis);
+  }
+
+  /** Delays the deadlines after {@code startMillis} until {@code graceEndMillis}. */
+  synchronized void addGracePeriod(long startMillis, long graceEndMillis, long nowMillis) {
+    if (graceEndMillis > nowMillis) {
+      gracePeriods =
+          gracePeriods.withPeriod(startMillis, graceEndMillis, getObsoleteMillis(nowMillis));
+    }
+  }
+
+  /** Returns the latest end of a grace period that can delay no expiry any more. */
+  long getObsoleteMillis(long nowMillis) {
+    InputProgress progress = input;
+    return Math.clamp(
+        progress.processedMillis() - progress.getTransitMillis(),
+        nowMillis - ExpiryRule.MAX_INPUT_DELAY_MILLIS,
+        nowMillis);
+  }
+
+  /** Before {@code loadMillis}, this server wrote nothing that could block another's renewals. */
+  synchronized ServerEvidence collectEvidence(long rootHash, long loadMillis, long nowMillis) {
+    long startMillis =
+        Longs.min(
+            Math.max(loadMillis, membersHorizonMillis),
+            getOpenStallStartMillis(nowMillis),
+            conflicts.getHorizonMillis(rootHash, nowMillis));
+    return new ServerEvidence(startMillis, gracePeriods, input);
+  }
+
+  /** Returns the latest deadline that no stall delays. */
+  synchronized long getHorizonMillis(long nowMillis) {
+    return Math.min(getOpenStallStartMillis(nowMillis), gracePeriods.getHorizonMillis(nowMillis));
+  }
+
+  private long getOpenStallStartMillis(long nowMillis) {
+    return Math.min(estimateStartMillis(nowMillis), peerSilenceStartMillis);
+  }
+
+  synchronized boolean isInLongStall(long nowMillis) {
+    return stallStartMillis <= nowMillis - GracePeriods.LONG_STALL_MILLIS;
+  }
+
+  /** Returns when the grace periods of all stalls that have ended will be over. */
+  synchronized long getGraceEndMillis() {
+    return gracePeriods.getLatestEndMillis();
+  }
+
+  /**
+   * An outage precedes the first commit that meets it, and so does the deadline for which that
+   * commit was made. The deadline's root may be evicted, and must find it delayed at its next load.
+   */
+  private long estimateStartMillis(long nowMillis) {
+    return stallStartMillis == NONE
+        ? NONE
+        : stallStartMillis - Math.clamp((nowMillis - stallStartMillis) / 4, 0, MAX_LEAD_MILLIS);
+  }
+}
