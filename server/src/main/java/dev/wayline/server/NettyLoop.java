@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import com.sun.management.OperatingSystemMXBean;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
@@ -43,7 +44,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
-    eventLoop.execute(task);
+    eventLoop.execute(() -> UncaughtExceptions.runTask(task));
   }
 
   @Override

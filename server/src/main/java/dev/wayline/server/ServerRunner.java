@@ -18,6 +18,7 @@ import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreProbe;
 import dev.wayline.transport.DescriptorBudget;
 import dev.wayline.transport.NettyTransport;
+import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -64,6 +65,8 @@ record ServerRunner(
         .log("Starting");
     EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
     EventLoopGroup controlGroup = NettyTransport.createEventLoopGroup(1, "wayline-control");
+    UncaughtExceptions.setHandler(group, ServerRunner::exitAfterException);
+    UncaughtExceptions.setHandler(controlGroup, ServerRunner::exitAfterException);
     DescriptorBudget descriptors = ConnectionLimit.createBudget(config.maxConnectionCount());
     try (S3StoreFactory stores = new S3StoreFactory(storeConfig, descriptors)) {
       return startNode(
@@ -161,6 +164,12 @@ record ServerRunner(
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
+  }
+
+  /** The loop's state is unknown, so no drain could finish. The peers take over as after a kill. */
+  private static void exitAfterException(Thread thread, Throwable exception) {
+    LOGGER.error("Exiting after an internal error on the thread {}", thread.getName(), exception);
+    Runtime.getRuntime().halt(ExitCode.SOFTWARE);
   }
 
   private static void stopAndExit(WaylineServer server) {

@@ -1,14 +1,13 @@
 package dev.wayline.server;
 
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.transport.UncaughtExceptions;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One loop's timers. Nearly all are cancelled, which costs a heap operation and an exception in
@@ -16,7 +15,6 @@ import org.slf4j.LoggerFactory;
  * late by at most 1 ms or 0.4% of its delay, and never by more than 64 ms.
  */
 final class TimerBuckets {
-  private static final Logger logger = LoggerFactory.getLogger(TimerBuckets.class);
   private static final long MAX_GRANULARITY_MILLIS = 64;
 
   private final ScheduledExecutorService loop;
@@ -70,11 +68,7 @@ final class TimerBuckets {
     Timer head = buckets.remove(key);
     for (Runnable task = head.next.task; task != null; task = head.next.task) {
       head.next.cancel();
-      try {
-        task.run();
-      } catch (RuntimeException exception) {
-        logger.error("A timer task failed", exception);
-      }
+      UncaughtExceptions.runTask(task);
     }
   }
 }

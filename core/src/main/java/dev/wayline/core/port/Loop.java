@@ -4,7 +4,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * One single-threaded event loop, and the core's only source of time and randomness. Only {@link
- * #execute} may be called from another thread.
+ * #execute} may be called from another thread. An exception from a task, a timer, or a callback of
+ * the store or a peer ends the process.
  */
 public interface Loop {
   /** Runs {@code task} on this loop, after the tasks that are already queued. */

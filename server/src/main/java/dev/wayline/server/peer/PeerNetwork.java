@@ -5,6 +5,7 @@ import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.security.SecurityConfig;
+import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,7 +98,7 @@ public final class PeerNetwork {
           () -> {
             if (!isFinished) {
               isFinished = true;
-              delivery.run();
+              UncaughtExceptions.runTask(delivery);
             }
           });
     }

@@ -341,6 +341,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Makes one of the server's loops throw, as a defect would. */
+  public void injectException(int index, ExceptionSite site) {
+    servers.get(index).sendLine(ServerFaults.THROW_EXCEPTION + " " + site);
+  }
+
   /** Shifts the server's wall clock by {@code offset} from the true time, until it restarts. */
   public void setClockOffset(int index, Duration offset) {
     servers.get(index).sendLine(ServerFaults.SET_CLOCK_OFFSET + " " + offset.toMillis());

@@ -4,8 +4,10 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node.LoopResources;
 import dev.wayline.server.ServerHooks;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 
 /** Injects network partitions and clock jumps into a server by wrapping the core's ports. */
@@ -13,9 +15,11 @@ final class ServerFaults implements ServerHooks {
   static final String BLOCK_PEER = "block-peer";
   static final String UNBLOCK_PEER = "unblock-peer";
   static final String SET_CLOCK_OFFSET = "set-clock-offset";
+  static final String THROW_EXCEPTION = "throw-exception";
   static final String ALL_PEERS = "*";
 
   private final Set<String> blockedPeers = ConcurrentHashMap.newKeySet();
+  private final List<LoopResources> loops = new CopyOnWriteArrayList<>();
   private volatile long clockOffsetMillis;
 
   /** Applies a line of the form {@code <command> <argument>}. */
@@ -25,16 +29,23 @@ final class ServerFaults implements ServerHooks {
       case BLOCK_PEER -> blockedPeers.add(words[1]);
       case UNBLOCK_PEER -> blockedPeers.remove(words[1]);
       case SET_CLOCK_OFFSET -> clockOffsetMillis = Long.parseLong(words[1]);
+      case THROW_EXCEPTION -> injectException(ExceptionSite.valueOf(words[1]));
       default -> throw new IllegalArgumentException("unknown command '" + line + "'");
     }
   }
 
   @Override
   public LoopResources decorateResources(int loopIndex, LoopResources resources) {
+    loops.add(resources);
     return new LoopResources(
         new OffsetClockLoop(resources.loop()),
         resources.store(),
         new PartitionedTransport(resources.peers(), resources.loop(), this::isBlocked));
+  }
+
+  private void injectException(ExceptionSite site) {
+    LoopResources resources = loops.getFirst();
+    resources.loop().execute(() -> site.injectException(resources));
   }
 
   private boolean isBlocked(String address) {

@@ -40,7 +40,7 @@ final class ServerProcess {
   private long pausedUntilMicros;
   private long totalPauseMicros;
   private double countedCpuMicros;
-  private boolean continuesAfterInjectedException;
+  private boolean exitsAfterInjectedException;
   private boolean isAlive = true;
   private @Nullable VirtualLoop runningLoop;
 
@@ -177,9 +177,9 @@ final class ServerProcess {
         });
   }
 
-  /** Makes a loop run its next task after an uncaught injected exception, as Netty's does. */
-  void continueAfterInjectedExceptions() {
-    continuesAfterInjectedException = true;
+  /** Makes an uncaught injected exception end the process, as in a real server, and not the run. */
+  void exitAfterInjectedExceptions() {
+    exitsAfterInjectedException = true;
   }
 
   void runTask(VirtualLoop loop, Runnable task) {
@@ -187,9 +187,10 @@ final class ServerProcess {
     try {
       task.run();
     } catch (TaskFaults.InjectedException exception) {
-      if (!continuesAfterInjectedException) {
+      if (!exitsAfterInjectedException) {
         throw exception;
       }
+      kill();
     }
     runningLoop = null;
     if (scheduler.getCpuModel() != null) {

@@ -12,6 +12,7 @@ import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -52,6 +53,19 @@ final class BlockedLoopTest {
     verifyRenewals(blockedMillis);
   }
 
+  /** The server closes its connections when it resumes, and the holders back off. */
+  @Test
+  void holderCanRenewAfterItsRenewalTimedOutInABlockedLoop() {
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    acquireKeys();
+    script.scheduler.runForMillis(TTL_MILLIS - 100);
+
+    blockLoops(12_000);
+    script.scheduler.runForMillis(12_000 + 2_500);
+
+    verifyRenewalsEndWithin(3_000);
+  }
+
   /** The second delay lets the other servers see that the loops will not resume. */
   @ParameterizedTest
   @ValueSource(ints = {10_000, 70_000})
@@ -76,13 +90,18 @@ final class BlockedLoopTest {
     script.scheduler.runForMillis(TTL_MILLIS - 100);
 
     blockLoops(blockedMillis);
+
+    verifyRenewalsEndWithin(blockedMillis + 3_000);
+  }
+
+  private void verifyRenewalsEndWithin(int timeoutMillis) {
     List<Response> responses = new ArrayList<>();
     for (String key : KEYS) {
       script.startUnrecorded(
           Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(1)),
           responses::add);
     }
-    script.scheduler.runForMillis(blockedMillis + 3_000);
+    script.scheduler.runForMillis(timeoutMillis);
 
     assertThat(responses).hasSize(KEYS.size()).allMatch(Response::hasRenew);
   }

@@ -1,9 +1,7 @@
 package dev.wayline.simulation;
 
-import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.Request;
@@ -20,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A root must answer again after one exception outside its rules. */
+/** A root must answer again after one exception outside its rules, if need be on another server. */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class UncaughtExceptionTest {
@@ -30,37 +28,35 @@ final class UncaughtExceptionTest {
     script = new ScriptedCluster(layout);
   }
 
+  @Test
+  void rootCommitsAgainAfterAnExceptionInItsCommitLoop() {
+    assertThat(enqueueAfterExceptionsIn("CommitLoop.onCommitted")).anyMatch(Response::hasEnqueue);
+    assertThat(script.cluster.getProcesses()).allMatch(ServerProcess::isAlive);
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"CommitLoop.onCommitted", "RootWriter.handleWrite"})
+  @ValueSource(strings = {"RootWriter.handleWrite", "StoreRequest.handleResult"})
   void rootCommitsAgainAfterAnExceptionInTheCallbackOfAWrite(String method) {
     assertThat(enqueueAfterExceptionsIn(method)).anyMatch(Response::hasEnqueue);
   }
 
-  @Test
-  void rootCommitsAgainAfterAnExceptionInTheStoreClient() {
-    List<Response> responses = enqueueAfterExceptionsIn("StoreRequest.handleResult");
-
-    expectFailure(() -> assertThat(responses).anyMatch(Response::hasEnqueue));
-  }
-
   /** A forwarded call has a deadline timer by then, so each server gets one. */
-  @Test
-  void callIsAnsweredAfterAnExceptionInTheRouter() {
-    for (ServerProcess server : script.cluster.getProcesses()) {
-      script.cluster.restrictClientsTo(server.getAddress());
-      AtomicBoolean isInjected = injectExceptionIn("Router.submitCall");
-      script.startUnrecorded(
-          Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("key")), _ -> {});
-      assertThat(script.scheduler.runUntil(isInjected::get, 1_000)).isTrue();
-      script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void callIsAnsweredAfterAnExceptionInTheRouter(int serverIndex) {
+    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().get(serverIndex));
+    AtomicBoolean isInjected = injectExceptionIn("Router.submitCall");
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    script.startUnrecorded(
+        Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("key")),
+        _ -> isAnswered.set(true));
+    assertThat(script.scheduler.runUntil(isInjected::get, 1_000)).isTrue();
+    script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
 
-    Throwable error = catchThrowable(() -> script.scheduler.runForMillis(60_000));
+    // The simulation fails if any call of a running server misses its deadline.
+    script.scheduler.runForMillis(60_000);
 
-    if (error != null) {
-      assertThat(error).hasMessageContaining("missed a deadline");
-    }
-    expectFailure(() -> assertThat(error).isNull());
+    assertThat(isAnswered).isTrue();
   }
 
   private List<Response> enqueueAfterExceptionsIn(String method) {
@@ -69,6 +65,11 @@ final class UncaughtExceptionTest {
     enqueueOnce();
     script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
     assertThat(isInjected).isTrue();
+    List<ServerProcess> processes = script.cluster.getProcesses();
+    if (processes.stream().noneMatch(ServerProcess::isAlive)) {
+      script.cluster.startAllServers();
+      script.scheduler.runForMillis(5_000);
+    }
     return Stream.generate(this::enqueueOnce).limit(20).toList();
   }
 
@@ -83,7 +84,7 @@ final class UncaughtExceptionTest {
   private AtomicBoolean injectExceptionIn(String method) {
     AtomicBoolean isInjected = new AtomicBoolean();
     for (ServerProcess server : script.cluster.getProcesses()) {
-      server.continueAfterInjectedExceptions();
+      server.exitAfterInjectedExceptions();
       server.setClockReadListener(
           () -> {
             if (listStackMethods().contains(method)) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
+import dev.wayline.cluster.ExceptionSite;
 import dev.wayline.cluster.ProcessUsage;
 import dev.wayline.core.port.Layout;
 import dev.wayline.integration.support.Waits;
@@ -88,6 +89,18 @@ class ServerFaultsTest extends ClusterFixture {
     runCycles(client, 2);
     assertThat(cluster.getServerUsage(0).pid()).isNotEqualTo(usageBefore.pid());
     assertThat(cluster.getServerUsage(0).cpuTime()).isGreaterThan(usageBefore.cpuTime());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void serverExitsAfterAnUncaughtException(ExceptionSite site) {
+    startCluster(createOptions(Layout.PACKED).setServerCount(2));
+    runCycles(client, 1);
+
+    cluster.injectException(0, site);
+
+    Waits.waitUntil("the server has exited", () -> !cluster.isServerRunning(0));
+    runCycles(client.selectServer(1), 2);
   }
 
   @Test
