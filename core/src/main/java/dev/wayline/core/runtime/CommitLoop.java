@@ -2,9 +2,9 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.expiry.RootStalls;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;

@@ -2,12 +2,12 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;

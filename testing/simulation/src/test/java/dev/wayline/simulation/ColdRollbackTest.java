@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.wayline.core.port.Layout;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -44,14 +46,30 @@ final class ColdRollbackTest {
 
   @Test
   void noReceiptRepeatsBelowFeatureLevel4() {
-    expectViolation(
-        Simulations.createSimulation(Layout.PACKED, 3, Cluster::useRelease04), "A receipt repeats");
+    // Whether a receipt repeats depends on the schedule. Without that, a run goes on to a check of
+    // the state directory, which release 0.4.0 lacks.
+    Stream<Throwable> violations =
+        IntStream.range(0, 10)
+            .mapToObj(
+                index -> {
+                  Simulation simulation =
+                      Simulations.createSimulation(Layout.PACKED, 3, Cluster::useRelease04);
+                  simulation.scheduler.runForMillis(100L * index);
+                  return findViolation(simulation);
+                });
+    boolean hasRepeated =
+        violations.anyMatch(violation -> String.valueOf(violation).contains("A receipt repeats"));
+
+    KnownIssue.expectFailure(() -> assertThat(hasRepeated).isFalse());
+  }
+
+  private static Throwable findViolation(Simulation simulation) {
+    return catchThrowable(
+        () -> new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0));
   }
 
   private static void expectViolation(Simulation simulation, String message) {
-    Throwable violation =
-        catchThrowable(
-            () -> new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0));
+    Throwable violation = findViolation(simulation);
     if (violation != null) {
       assertThat(violation).hasMessageContaining(message);
     }

@@ -80,6 +80,8 @@ final class OmittedDeliveryTest {
     List<ServerProcess> otherServers = new ArrayList<>(script.cluster.getProcesses());
     otherServers.remove(owner);
     script.cluster.restrictClientsTo(otherServers.getFirst().getAddress());
+    // The second forward must outlast the grace period that follows the loss of the owner.
+    AtomicBoolean isPartitionBlocked = new AtomicBoolean();
     AtomicBoolean hasKeyWrite = new AtomicBoolean();
     script.cluster.setStoreRequestFilter(
         (writer, request) -> {
@@ -91,8 +93,13 @@ final class OmittedDeliveryTest {
               && hasKeyWrite.getAndSet(false)) {
             owner.pauseForMillis(10_000);
             script.scheduler.scheduleMillis(delayMillis, owner::kill);
+            isPartitionBlocked.set(true);
+            script.scheduler.scheduleMillis(
+                delayMillis + 4_000, () -> isPartitionBlocked.set(false));
+            return true;
           }
-          return true;
+          return !(isPartitionBlocked.get()
+              && request.names().stream().anyMatch(read -> read.contains("/queue/")));
         });
     var dequeue = newDequeue(QUEUE).setMaxMessages(6).setVisibilityMs(100);
 
