@@ -19,8 +19,8 @@ final class FeatureLevelActivator {
   private static final Logger logger = LoggerFactory.getLogger(FeatureLevelActivator.class);
 
   /**
-   * An older server that its peers cannot reach exits at its next read of the member list. Until
-   * then, it would report the roots of the new level as corrupted.
+   * An older server that was dropped for its silence exits at its next read of the member list.
+   * Until then, it would report the roots of the new level as corrupted.
    */
   private static final long ACTIVATION_DELAY_MILLIS = Membership.MEMBERS_REFRESH_MILLIS + 5000;
 
@@ -46,11 +46,11 @@ final class FeatureLevelActivator {
     return isSupported;
   }
 
-  void scheduleActivation(long bucketId, int level) {
+  void scheduleActivation(long bucketId, int level, boolean haveOlderServersStopped) {
     if (!isActivating && !featureLevel.isActive(level)) {
       isActivating = true;
       loop.schedule(
-          ACTIVATION_DELAY_MILLIS,
+          haveOlderServersStopped ? 0 : ACTIVATION_DELAY_MILLIS,
           () -> bucket.readFormat(format -> storeLevel(format, bucketId, level, 0)));
     }
   }

@@ -314,8 +314,8 @@ public final class WaylineNode implements Node {
               }
 
               @Override
-              public void onFeatureLevelAgreed(int level) {
-                activator.scheduleActivation(format.getBucketId(), level);
+              public void onFeatureLevelAgreed(int level, boolean haveOlderServersStopped) {
+                activator.scheduleActivation(format.getBucketId(), level, haveOlderServersStopped);
               }
 
               @Override

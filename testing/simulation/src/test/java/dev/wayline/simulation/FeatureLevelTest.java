@@ -7,6 +7,7 @@ import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.cluster.membership.Membership;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -48,6 +49,35 @@ final class FeatureLevelTest {
     }
 
     assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
+  }
+
+  @Test
+  void levelIsActiveWhenTheLastUpgradedServerIsReady() throws Exception {
+    cluster.getProcesses().subList(0, 2).forEach(this::upgradeServer);
+    String address = cluster.getProcesses().getLast().getAddress();
+    cluster.getProcess(address).kill();
+    cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_5);
+
+    cluster.startServer(address);
+
+    assertThat(scheduler.runUntil(() -> cluster.getProcess(address).getNode().isReady(), 10_000))
+        .isTrue();
+    scheduler.runForMillis(1_000);
+    assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
+  }
+
+  @Test
+  void activationWaitsForAnOldServerThatWasDroppedFromTheMemberList() throws Exception {
+    cluster.getProcesses().getFirst().pauseForMillis(300_000);
+    cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
+    while (renewAndReadLevels().getFirst() == 3) {
+      assertThat(scheduler.getMillis()).isLessThan(250_000);
+      scheduler.runForMillis(1_000);
+    }
+
+    scheduler.runForMillis(Membership.MEMBERS_REFRESH_MILLIS);
+
+    assertThat(renewAndReadLevels()).containsExactly(4, 3, 3);
   }
 
   @Test

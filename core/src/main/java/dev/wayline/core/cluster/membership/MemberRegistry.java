@@ -17,10 +17,10 @@ import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Members.Member;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -36,19 +36,24 @@ final class MemberRegistry {
   private final Member self;
   private final MemberListener onMember;
   private final Predicate<Member> isAbandoned;
-  private final IntConsumer onFeatureLevel;
+  private final LevelListener onFeatureLevel;
   private final Consumer<String> onRefused;
 
   private boolean isRegistered;
   private int featureLevel;
   private Format1Members listFormat = Format1Members.NONE;
 
+  /** See {@link Membership.Listener#onFeatureLevelAgreed}. */
+  interface LevelListener {
+    void accept(int level, boolean haveOlderServersStopped);
+  }
+
   MemberRegistry(
       Storage storage,
       Member self,
       MemberListener onMember,
       Predicate<Member> isAbandoned,
-      IntConsumer onFeatureLevel,
+      LevelListener onFeatureLevel,
       Consumer<String> onRefused) {
     this.storage = storage;
     this.self = self;
@@ -106,7 +111,7 @@ final class MemberRegistry {
       onRefused.accept(storage.featureLevel().describeUnsupported(listed.getFeatureLevel()));
       return;
     }
-    raiseFeatureLevel(listed.getFeatureLevel());
+    raiseFeatureLevel(listed.getFeatureLevel(), /* haveOlderServersStopped= */ false);
     Map<String, Member> members = new TreeMap<>();
     boolean mayBeStale = !listed.getMembersList().contains(self);
     for (Member member : listed.getMembersList()) {
@@ -119,7 +124,7 @@ final class MemberRegistry {
     isRegistered |= isListed;
     // A list that lacks this server may have been damaged or deleted, and lack others too.
     int commonLevel =
-        isListed
+        isListed || isLastUpgrade(listed)
             ? members.values().stream().mapToInt(Member::getMaxFeatureLevel).min().orElseThrow()
             : 0;
     Members.Builder updated =
@@ -136,6 +141,15 @@ final class MemberRegistry {
     }
   }
 
+  /** Returns whether the only older process in {@code listed} had this server's address. */
+  private boolean isLastUpgrade(Members listed) {
+    return listed.getMembersList().stream()
+        .filter(member -> member.getMaxFeatureLevel() < self.getMaxFeatureLevel())
+        .map(Member::getAddress)
+        .toList()
+        .equals(List.of(self.getAddress()));
+  }
+
   private void writeMembers(
       Members previous, Members members, Precondition precondition, int conflictCount) {
 
@@ -150,7 +164,7 @@ final class MemberRegistry {
               if (result instanceof Written) {
                 isRegistered = true;
                 deleteRemovedProcesses(previous, members);
-                raiseFeatureLevel(members.getFeatureLevel());
+                raiseFeatureLevel(members.getFeatureLevel(), isLastUpgrade(previous));
                 scheduleRefresh();
               } else {
                 Backoff.scheduleRetry(
@@ -168,10 +182,9 @@ final class MemberRegistry {
     }
   }
 
-  private void raiseFeatureLevel(int storedLevel) {
+  private void raiseFeatureLevel(int storedLevel, boolean haveOlderServersStopped) {
     featureLevel = Ints.max(featureLevel, storedLevel, storage.featureLevel().getActiveLevel());
-
-    onFeatureLevel.accept(featureLevel);
+    onFeatureLevel.accept(featureLevel, haveOlderServersStopped);
   }
 
   private void scheduleRefresh() {

@@ -97,8 +97,11 @@ public final class Membership {
     /** Runs once a tick. {@code shedFraction} of the clients should use another server. */
     void onHealthSample(long storeLatencyMicros, float shedFraction, ServerStatus health);
 
-    /** Runs after each read of the member list, which excludes servers below {@code level}. */
-    void onFeatureLevelAgreed(int level);
+    /**
+     * Runs after each read of the member list, which excludes servers below {@code level}. With
+     * {@code haveOlderServersStopped}, this process has taken the address of the last such server.
+     */
+    void onFeatureLevelAgreed(int level, boolean haveOlderServersStopped);
 
     /** The server must stop using the bucket. */
     void onRefused(String reason);
