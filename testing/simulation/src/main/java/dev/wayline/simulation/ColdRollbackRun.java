@@ -11,6 +11,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -88,7 +89,11 @@ final class ColdRollbackRun {
           ackReceipts(current).stream().allMatch(ReceiptResult::getOk),
           "A current receipt was refused");
       if (rollbackCount == 2) {
-        verifyDetection(snapshotMicros);
+        // Release 0.4.0 has no state directory.
+        if (cluster.getMaxFeatureLevel(cluster.getScenario().getAddresses().getFirst())
+            >= FeatureLevel.RELEASE_0_5) {
+          verifyDetection(snapshotMicros);
+        }
         return;
       }
       lostReceipts.addAll(current);

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.wayline.core.port.Layout;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -44,32 +42,17 @@ final class ColdRollbackTest {
     expectViolation(simulation, "follows token");
   }
 
-  @Test
-  void noReceiptRepeatsBelowFeatureLevel4() {
-    // Whether a receipt repeats depends on the schedule. Without that, a run goes on to a check of
-    // the state directory, which release 0.4.0 lacks.
-    Stream<Throwable> violations =
-        IntStream.range(0, 10)
-            .mapToObj(
-                index -> {
-                  Simulation simulation =
-                      Simulations.createSimulation(Layout.PACKED, 3, Cluster::useRelease04);
-                  simulation.scheduler.runForMillis(100L * index);
-                  return findViolation(simulation);
-                });
-    boolean hasRepeated =
-        violations.anyMatch(violation -> String.valueOf(violation).contains("A receipt repeats"));
-
-    KnownIssue.expectFailure(() -> assertThat(hasRepeated).isFalse());
-  }
-
-  private static Throwable findViolation(Simulation simulation) {
-    return catchThrowable(
-        () -> new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0));
+  @ParameterizedTest
+  @EnumSource
+  void noReceiptRepeatsBelowFeatureLevel4(Layout layout) {
+    new ColdRollbackRun(Simulations.createSimulation(layout, 3, Cluster::useRelease04))
+        .runScenario(/* hasValidClocks= */ true, 0);
   }
 
   private static void expectViolation(Simulation simulation, String message) {
-    Throwable violation = findViolation(simulation);
+    Throwable violation =
+        catchThrowable(
+            () -> new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0));
     if (violation != null) {
       assertThat(violation).hasMessageContaining(message);
     }

@@ -316,7 +316,9 @@ public final class Claimer {
       Entry claimed =
           MessageRules.claimMessage(
               message.entry(),
-              candidate.grant.reply().getToken(),
+              MessageRules.isTask(message.entry())
+                  ? candidate.grant.reply().getToken()
+                  : drawPlainToken(),
               root.getDeliveryNonce(),
               candidate.grant.localKey() == null ? deadlineMillis : 0);
       partition.replaceDelivery(message.entry(), claimed);
@@ -325,6 +327,11 @@ public final class Claimer {
     }
     prefetcher.recordDemand(call.getCommand().getDequeue(), claimedRows);
     return receiptOptions.toBuilder().mergeFrom(ClaimRules.encodeDeliveries(claimedRows)).build();
+  }
+
+  /** Below feature level 4, a plain message's nonce is its token, which 0.4.0 does not read. */
+  private long drawPlainToken() {
+    return root.getDeliveryNonce() != 0 ? 0 : root.getLoop().getRandom().nextLong(1, 1L << 49);
   }
 
   /** A {@code next} is empty among idle consumers, unless its completion is in the same root. */

@@ -265,7 +265,10 @@ public final class Settlement {
   }
 
   private static boolean hasSameNonce(Receipt receipt, Entry delivery) {
-    return receipt.getDeliveryNonce() == delivery.getMessage().getDeliveryNonce();
+    // Below feature level 4 the token is the nonce. Release 0.4.0 drops it when it splits a batch.
+    long token = delivery.getMessage().getToken();
+    return receipt.getDeliveryNonce() == delivery.getMessage().getDeliveryNonce()
+        && (token == 0 || token == receipt.getToken());
   }
 
   private Context createContext(Entry delivery) {

@@ -105,6 +105,7 @@ public final class MessageRules {
                   shared.getSequence() + index, shared.getReadyWallMs(), shared.getTraits())
               .setStatus(shared.getStatus())
               .setAttempt(shared.getAttempt())
+              .setToken(shared.getToken())
               .setDeliveryNonce(shared.getDeliveryNonce());
       if (attributeBytes > 0) {
         message.addAttributeLengths(attributeBytes);
