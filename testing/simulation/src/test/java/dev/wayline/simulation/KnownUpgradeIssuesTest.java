@@ -4,6 +4,7 @@ import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
@@ -24,15 +25,33 @@ final class KnownUpgradeIssuesTest {
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
 
   @Test
-  void otherRequestWithTheIdOfAFormat1RecordConflicts() throws CorruptObjectException {
+  void otherEnqueueWithTheIdOfAFormat1RecordConflicts() throws CorruptObjectException {
     assertThat(enqueueWithFixedId().hasEnqueue()).isTrue();
     assertThat(enqueueWithFixedId().getFailure().getCode())
         .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
     markRecordsAsFormat1();
 
-    FailureCode code = enqueueWithFixedId().getFailure().getCode();
+    assertThat(enqueueWithFixedId().getFailure().getCode())
+        .isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
+  }
+
+  @Test
+  void otherAckWithTheIdOfAFormat1RecordConflicts() throws CorruptObjectException {
+    script.enqueueMessages(List.of("", ""));
+    assertThat(ackWithFixedId().hasAck()).isTrue();
+    markRecordsAsFormat1();
+
+    FailureCode code = ackWithFixedId().getFailure().getCode();
 
     expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
+  }
+
+  /** Each call has another receipt. */
+  private Response ackWithFixedId() {
+    String receipt =
+        script.dequeueMessages(ScriptedCluster.newDequeue(QUEUE)).getFirst().getReceipt();
+    var ack = AckRequest.newBuilder().setQueue(QUEUE).setRequestId("fixed").addReceipts(receipt);
+    return script.sendUnrecorded(Request.newBuilder().setAck(ack));
   }
 
   @ParameterizedTest
@@ -46,10 +65,7 @@ final class KnownUpgradeIssuesTest {
     markRecordsAsFormat1();
     assertThat(writeState("applied", 1, 2)).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
 
-    FailureCode code = writeState("refused", 1, 2);
-
-    assertThat(code).isIn(refusal, FailureCode.REQUEST_ID_CONFLICT);
-    expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
+    assertThat(writeState("refused", 1, 2)).isEqualTo(FailureCode.REQUEST_ID_CONFLICT);
   }
 
   private void markRecordsAsFormat1() throws CorruptObjectException {

@@ -45,7 +45,7 @@ public final class Format1Records {
 
   /**
    * Returns true only if {@code command} is certainly not the request that has {@code fingerprint}
-   * and {@code outcome}. Only the commands of leases and state still have that release's encoding.
+   * and {@code outcome}. It omits the fields that later releases have added to the commands.
    */
   private static boolean isOtherRequest(Command command, int fingerprint, Outcome outcome) {
     Command.Builder operation = Command.newBuilder();
@@ -55,6 +55,19 @@ public final class Format1Records {
       case RELEASE -> operation.setRelease(command.getRelease());
       case REVOKE -> operation.setRevoke(command.getRevoke());
       case STAGE_STATE -> operation.setStageState(command.getStageState());
+      case ENQUEUE -> {
+        Command.Enqueue.Builder enqueue = operation.getEnqueueBuilder();
+        command
+            .getEnqueue()
+            .getBatchesList()
+            .forEach(batch -> enqueue.addBatches(batch.toBuilder().clearCommonKey()));
+      }
+      case DEQUEUE ->
+          operation
+              .getDequeueBuilder()
+              .setMaxMessages(command.getDequeue().getMaxMessages())
+              .setVisibilityMs(command.getDequeue().getVisibilityMs())
+              .setOwner(command.getDequeue().getOwner());
       case WRITE_STATE -> {
         return isOtherWrite(command, fingerprint, outcome);
       }
@@ -70,14 +83,11 @@ public final class Format1Records {
   /** The checksum includes {@code expected_version}, which a retry may change. */
   private static boolean isOtherWrite(Command command, int fingerprint, Outcome outcome) {
     FailureCode refusal = outcome.getRefusal();
-    if (refusal == FailureCode.FENCED || refusal == FailureCode.SUPERSEDED) {
-      return false; // The refused write can have had any expected_version.
-    }
     Command.Builder operation = Command.newBuilder().setWriteState(command.getWriteState());
     Command.WriteState.Builder write = operation.getWriteStateBuilder();
     write.clearMaxVersion();
     if (refusal != FailureCode.FAILURE_CODE_UNSPECIFIED) {
-      // A refusal for a write's conditions answers only a write with the same ones.
+      // A retry with another expected_version gets a conflict, which is a refusal too.
       return computeFingerprint(operation, command) != fingerprint;
     }
     write.clearExpectedVersion();

@@ -238,6 +238,12 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
   private void verifyMessages() {
     assertThat(getQueue("ready").getReadyCount()).isEqualTo(BODIES.size());
     enqueueBodies("ready");
+    client.assertRefused(
+        setRequestIdIfAbsent(createEnqueue("ready", "other"), BODIES.getFirst()),
+        FailureCode.REQUEST_ID_CONFLICT);
+    client.assertRefused(
+        setRequestIdIfAbsent(createDequeue("in-flight", 1, LONG_TTL_MILLIS, 0), "dequeue 0"),
+        FailureCode.REQUEST_ID_CONFLICT);
     List<Delivery> ready = new ArrayList<>();
     while (getQueue("ready").getReadyCount() > 0) {
       Request dequeue = createDequeue("ready", BODIES.size(), LONG_TTL_MILLIS, 60_000);
