@@ -121,10 +121,13 @@ public final class GroupCountsTable {
     return groupCounts != null && !groupCounts.predatesRecovery;
   }
 
-  /** Returns whether {@code member} has counts of {@code group} from before a recovery. */
-  public boolean predatesRecovery(PartitionRef member, String group) {
+  /** Makes {@code group} fail, unless it has ended: it relies on work from before a recovery. */
+  public void recordLoss(PartitionRef member, String group) {
     GroupCounts groupCounts = getCountsByGroup(member).get(group);
-    return groupCounts != null && groupCounts.predatesRecovery;
+    if (groupCounts != null && groupCounts.state.getRemovalReason().isEmpty()) {
+      groupCounts.state.setRemovalReason(GroupRules.LOSS_REASON);
+      changedCounts.add(groupCounts);
+    }
   }
 
   /** Returns whether the follow-ups of the tasks of {@code group} join it by default. */
@@ -380,6 +383,9 @@ public final class GroupCountsTable {
               .clearRemovedCount()
               .clearSkippedCount());
       previous.state.clear().mergeFrom(joined.build());
+      if (root.getFormat().getRecoveryGeneration() > 0) {
+        recordLoss(joined.getMember(), joined.getGroup());
+      }
     }
     previous.state.setPhase(GroupRules.mergePhases(previous.state.getPhase(), joined.getPhase()));
     previous.predatesRecovery = false;

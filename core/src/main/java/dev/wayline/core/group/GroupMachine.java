@@ -126,7 +126,7 @@ final class GroupMachine {
   }
 
   /** Keeps the first reason. */
-  private void recordFailure(String reason) {
+  void recordFailure(String reason) {
     Group group = getGroup();
     if (!reason.isEmpty()
         && group.getReason().isEmpty()

@@ -8,11 +8,13 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Group;
 import dev.wayline.core.proto.GroupPhase;
 import dev.wayline.core.proto.GroupTotals;
 import dev.wayline.core.proto.MemberCounts;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.runtime.NumberFloors;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.Collection;
 import java.util.function.ToLongFunction;
@@ -36,11 +38,13 @@ public final class GroupRules {
     /** {@code previous} is null for a new member. */
     Summary replaceCounts(@Nullable MemberCounts previous, MemberCounts memberCounts) {
       MemberCounts removed = requireNonNullElse(previous, MemberCounts.getDefaultInstance());
+      GroupTotals newTotals = getTotals(memberCounts);
+      GroupTotals oldTotals = getTotals(removed);
       ToLongFunction<ToLongFunction<GroupTotals>> update =
           field ->
               field.applyAsLong(counts)
-                  + field.applyAsLong(memberCounts.getCounts())
-                  - field.applyAsLong(removed.getCounts());
+                  + field.applyAsLong(newTotals)
+                  - field.applyAsLong(oldTotals);
       return new Summary(
           memberCount + (previous == null ? 1 : 0),
           revisionSum + memberCounts.getRevision() - removed.getRevision(),
@@ -54,6 +58,22 @@ public final class GroupRules {
               .setReservationCount(update.applyAsLong(GroupTotals::getReservationCount))
               .build());
     }
+  }
+
+  /**
+   * Release 0.4.0 ended a cancelled stage's reservation without counting a removal. A stage that
+   * finishes adds a message, so counts that have changed and are all 0 prove such a cancel.
+   */
+  private static GroupTotals getTotals(MemberCounts memberCounts) {
+    GroupTotals totals = memberCounts.getCounts();
+    boolean isCancelledStage =
+        !memberCounts.getIsInherited()
+            && GroupIds.isGroup(memberCounts.getMember())
+            && memberCounts.getRevision() > 0
+            && totals.getAddedCount() + totals.getReservationCount() == 0;
+    return isCancelledStage
+        ? totals.toBuilder().setAddedCount(1).setRemovedCount(1).build()
+        : totals;
   }
 
   /** What follows a round. */
@@ -120,6 +140,11 @@ public final class GroupRules {
   /** Returns whether the last change of {@code memberCounts} was before the last recovery. */
   static boolean predatesRecovery(MemberCounts memberCounts, long numberFloor) {
     return memberCounts.getRevision() > 0 && memberCounts.getRevision() < numberFloor;
+  }
+
+  /** Returns whether {@code sequence} was issued before the last recovery. A restore is none. */
+  public static boolean predatesRecovery(long sequence, Format format) {
+    return sequence < NumberFloors.getGenerationStart(format.getRecoveryGeneration());
   }
 
   /**

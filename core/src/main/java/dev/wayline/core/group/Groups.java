@@ -2,6 +2,7 @@ package dev.wayline.core.group;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
@@ -26,6 +27,7 @@ import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,9 +115,14 @@ public final class Groups implements StateMachine {
         call::isLive,
         () -> {
           Entry row = retained.findRow(key);
-          action.accept(row == null ? null : row.getGroup());
+          action.accept(row == null || isLost(row) ? null : row.getGroup());
         },
         call::sendFailure);
+  }
+
+  /** The paged row of a group that a rollback has lost has only its name and a reason. */
+  private static boolean isLost(Entry row) {
+    return !row.getGroup().hasFinalCounts();
   }
 
   private void applyToGroup(Call call, @Nullable Group ended) {
@@ -225,6 +232,10 @@ public final class Groups implements StateMachine {
             .setHasFailureBatches(create.getHasFailureBatches())
             .setHasCancelBatches(create.getHasCancelBatches())
             .addAllHeldGroups(create.getHeldGroupsList());
+    Entry lost = retained.findRow(GroupIds.toRowKey(RowKind.ENDED_GROUP, command.getGroup()));
+    if (lost != null) {
+      group.setReason(lost.getGroup().getReason());
+    }
     RowKey key = GroupIds.toRowKey(RowKind.GROUP, command.getGroup());
     root.getTable()
         .putResident(
@@ -265,14 +276,39 @@ public final class Groups implements StateMachine {
 
   private void recordAllCounts(Call call) {
     Reply.Builder reply = Reply.newBuilder();
+    List<String> unknownNames = new ArrayList<>();
     for (MemberCounts memberCounts : call.getCommand().getReportCounts().getMemberCountsList()) {
       GroupMachine machine = machines.get(memberCounts.getGroup());
       if (machine != null && machine.getGroup().getNonce() == memberCounts.getNonce()) {
         machine.recordCounts(memberCounts);
       } else {
         reply.addEndedGroupNonces(memberCounts.getNonce());
+        unknownNames.add(memberCounts.getGroup());
       }
     }
-    root.confirmReply(call, reply.build());
+    if (unknownNames.isEmpty() || root.getFormat().getRecoveryGeneration() == 0) {
+      root.confirmReply(call, reply.build());
+      return;
+    }
+    retained.loadRows(
+        Lists.transform(unknownNames, name -> GroupIds.toRowKey(RowKind.ENDED_GROUP, name)),
+        call::isLive,
+        () -> {
+          unknownNames.forEach(this::recordLossUnlessEnded);
+          root.confirmReply(call, reply.build());
+        },
+        call::sendFailure);
+  }
+
+  /** Only the lost root listed the other members, so no group of this name can await them. */
+  private void recordLossUnlessEnded(String name) {
+    GroupMachine machine = machines.get(name);
+    RowKey key = GroupIds.toRowKey(RowKind.ENDED_GROUP, name);
+    if (machine != null && !machine.getGroup().hasFinalCounts()) {
+      machine.recordFailure(GroupRules.LOSS_REASON);
+    } else if (machine == null && retained.findRow(key) == null) {
+      Group.Builder lost = Group.newBuilder().setName(name).setReason(GroupRules.LOSS_REASON);
+      retained.putRow(key, Entry.newBuilder().setGroup(lost), Limits.GROUP_RETENTION_MILLIS);
+    }
   }
 }

@@ -87,22 +87,21 @@ public final class BucketRecovery {
   }
 
   private void raiseGeneration(Format format, int generation, Consumer<Format> onRecovered) {
-    // The servers are fenced, so an old bucket needs no other migration.
+    // The servers are fenced, so an old bucket needs no other migration. Only level 4 can store
+    // the generation by which the groups that had not ended fail.
     Format.Builder recovered =
         OldFormats.migrateFormat(format).toBuilder()
             .setBucketId(newBucketId)
-            .setGeneration(generation);
+            .setGeneration(generation)
+            .setFeatureLevel(Math.max(format.getFeatureLevel(), FeatureLevel.RELEASE_0_5))
+            .setRecoveryGeneration(generation)
+            .clearEarlierBucketIds()
+            .addEarlierBucketIds(format.getBucketId())
+            .addAllEarlierBucketIds(
+                Iterables.limit(format.getEarlierBucketIdsList(), MAX_EARLIER_ID_COUNT - 1));
     recovered.setNumberOffset(
         NumberFloors.computeOffset(
             ClockChecks.selectEarlierMillis(loop.getWallMillis(), store.getWallMillis())));
-    if (format.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
-      recovered
-          .setRecoveryGeneration(generation)
-          .clearEarlierBucketIds()
-          .addEarlierBucketIds(format.getBucketId())
-          .addAllEarlierBucketIds(
-              Iterables.limit(format.getEarlierBucketIdsList(), MAX_EARLIER_ID_COUNT - 1));
-    }
     bucket.replaceFormat(
         recovered.build(),
         stored -> {

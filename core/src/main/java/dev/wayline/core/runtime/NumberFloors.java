@@ -39,7 +39,11 @@ public final class NumberFloors {
     return offset <= MAX_OFFSET ? offset : 0;
   }
 
+  public static long getGenerationStart(int generation) {
+    return (long) generation << GENERATION_SHIFT;
+  }
+
   private static long getGenerationStart(Format format) {
-    return (long) format.getGeneration() << GENERATION_SHIFT;
+    return getGenerationStart(format.getGeneration());
   }
 }

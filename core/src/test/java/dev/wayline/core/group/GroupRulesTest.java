@@ -15,6 +15,8 @@ import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.core.proto.Group;
 import dev.wayline.core.proto.GroupPhase;
 import dev.wayline.core.proto.MemberCounts;
+import dev.wayline.core.proto.PartitionRef;
+import dev.wayline.core.proto.RootRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,8 @@ final class GroupRulesTest {
   @BeforeEach
   void joinMembers() {
     for (String member : List.of("a", "b", "c")) {
-      allCounts.put(member, MemberCounts.newBuilder());
+      var partition = PartitionRef.newBuilder().setRootKind(RootRef.Kind.QUEUE);
+      allCounts.put(member, MemberCounts.newBuilder().setMember(partition));
       reportCounts(member);
     }
   }

@@ -15,6 +15,7 @@ import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.objectstore.CorruptObjectException;
@@ -36,6 +37,7 @@ final class GroupLifetimeTest {
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
   private final GroupScript groups = new GroupScript(script);
+  private final CreateGroupRequest.Builder creation = groups.newPlainGroup(GROUP);
 
   @Test
   void cancelledGroupGetsNoDeliveryFromAGroupThatFinishesAfterTheRetention()
@@ -87,7 +89,7 @@ final class GroupLifetimeTest {
     script.startConsumer();
     script.scheduler.runForMillis(5_000);
     assertThat(sendCall(GetGroupRequest.newBuilder().setGroup(GROUP)).getGetGroup().getState())
-        .isEqualTo(isGroupRootLost ? "finished" : "failed");
+        .isEqualTo("failed");
   }
 
   @ParameterizedTest
@@ -131,7 +133,7 @@ final class GroupLifetimeTest {
 
   @Test
   void lostGroupThatIsCreatedAgainWithOnlyDuplicatesWaitsForTheirOriginals() {
-    groups.sendCall(groups.newPlainGroup(GROUP));
+    groups.sendCall(creation.clone());
     groups.enqueueTasks(GROUP, "a");
     recoverBucket(true);
 
@@ -141,25 +143,85 @@ final class GroupLifetimeTest {
         .returns("closed", GroupStatus::getState)
         .returns(1L, GroupStatus::getPendingCount);
     groups.completeTask(groups.dequeueTask());
-    assertThat(groups.drainQueue(GroupScript.REPORTS)).hasSize(1);
+    assertFailure();
   }
 
   @Test
-  void lostGroupThatIsCreatedAgainWaitsForItsMessagesInOtherQueues() {
-    groups.sendCall(groups.newPlainGroup(GROUP));
+  void lostGroupThatIsCreatedAgainFailsWithMessagesInOtherQueues() {
+    groups.sendCall(creation.clone());
     groups.enqueueTasks(GROUP, "a");
     groups.completeTask(groups.dequeueTask(), groups.newFollowUp("children"));
     recoverBucket(true);
 
     repeatRun();
 
-    String state = groups.getStatus(GROUP).getState();
+    assertFailure();
     assertThat(groups.drainQueue("children")).hasSize(1);
-    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+  }
+
+  @Test
+  void lostGroupThatIsCreatedAgainFailsWithoutAnEnqueue() {
+    groups.sendCall(creation.clone());
+    groups.enqueueTasks(GROUP, "");
+    recoverBucket(true);
+    // The queue is lost with the catalog. This adds it again, as the CLI's recovery does.
+    groups.enqueueTasks("", "");
+    script.scheduler.runForMillis(2_000);
+
+    groups.sendCall(creation.clone());
+    groups.closeGroup(GROUP);
+
+    assertFailure();
+  }
+
+  @Test
+  void lostGroupThatHadFailedDoesNotFinishWithItsDuplicates() {
+    groups.sendCall(creation.clone());
+    groups.enqueueTasks(GROUP, "a");
+    groups.sendCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
+    groups.closeGroup(GROUP);
+    recoverBucket(true);
+
+    repeatRun();
+
+    assertFailure();
+  }
+
+  @Test
+  void groupThatHadFinishedAtARecoveryAcceptsARepeatOfItsRun() {
+    groups.sendCall(creation.clone());
+    groups.enqueueTasks(GROUP, "a");
+    groups.closeGroup(GROUP);
+    groups.completeTask(groups.dequeueTask());
+    recoverBucket(false);
+
+    repeatRun();
+
+    assertThat(groups.getStatus(GROUP).getState()).isEqualTo("finished");
+    assertThat(groups.drainQueue(GroupScript.REPORTS)).hasSize(1);
+  }
+
+  @Test
+  void groupFromAfterARecoveryFinishesWithItsOwnDuplicates() {
+    recoverBucket(false);
+    groups.sendCall(creation.clone());
+    groups.enqueueTasks(GROUP, "a");
+
+    repeatRun();
+
+    groups.completeTask(groups.dequeueTask());
+    assertThat(groups.drainQueue(GroupScript.REPORTS)).hasSize(1);
+  }
+
+  private void assertFailure() {
+    assertThat(groups.getStatus(GROUP))
+        .returns("failed", GroupStatus::getState)
+        .matches(status -> status.getReason().contains("rollback"));
+    assertThat(groups.drainQueue(GroupScript.REPORTS)).isEmpty();
   }
 
   private void repeatRun() {
-    groups.sendCall(groups.newPlainGroup(GROUP));
+    groups.sendCall(creation.clone());
     assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
     groups.closeGroup(GROUP);
   }

@@ -142,13 +142,28 @@ final class GroupUpgradeTest {
     script.scheduler.runForMillis(5_000);
     RecoveryRun recovery = new RecoveryRun(script.simulation);
     recovery.recoverBucket(RollbackRun.HEALTHY);
-    recovery.restartServers();
     upgradeServers();
 
     groups.completeTask(groups.dequeueTask());
 
-    String state = groups.getStatus(GROUP).getState();
-    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+    assertThat(groups.getStatus(GROUP))
+        .returns("failed", GroupStatus::getState)
+        .matches(status -> status.getReason().contains("rollback"));
+    assertThat(groups.drainQueue(REPORTS)).isEmpty();
+  }
+
+  @Test
+  void olderStageFinishesAfterItsEarlierStage() {
+    groups.sendCall(
+        CreateGroupRequest.newBuilder()
+            .setGroup("extract")
+            .addFollowUps(groups.newFollowUp(QUEUE).setKey("key").setGroup(GROUP)));
+    List.of(GROUP, "extract").forEach(groups::closeGroup);
+    upgradeServers();
+
+    groups.completeTask(groups.dequeueTask());
+
+    assertThat(groups.getStatus(GROUP).getState()).isEqualTo("finished");
   }
 
   @Test
@@ -164,8 +179,10 @@ final class GroupUpgradeTest {
 
     groups.closeGroup(GROUP);
 
-    String state = groups.getStatus(GROUP).getState();
-    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+    assertThat(groups.getStatus(GROUP))
+        .returns("failed", GroupStatus::getState)
+        .returns(1L, GroupStatus::getRemovedCount);
+    assertThat(groups.drainQueue(REPORTS)).isEmpty();
   }
 
   /** A cancel on 0.4.0 ends the stage's reservation without counting a removed message. */

@@ -68,6 +68,7 @@ final class RecoveryTest {
     old.cluster.killAllServers();
     old.scheduler.runForMillis(5_000);
     OldBucket.downgradeBucket(old.cluster, 2);
+    old.cluster.useLatestRelease();
 
     long tokenDifference = recoverSnapshotTwice(old, new RecoveryRun(old));
 

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.queue.partition.GroupAccounting;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class UniqueIds {
   private final RetainedRows retained;
   private final Counters counters;
+  private final Format format;
   private final FeatureLevel featureLevel;
   private final GroupAccounting accounting;
   private final List<String> messageGroups;
@@ -47,6 +50,7 @@ final class UniqueIds {
     this.enqueue = enqueue;
     this.counters = partition.root.getCounters();
     this.featureLevel = partition.root.getFeatureLevel();
+    this.format = partition.root.getFormat();
     this.accounting = partition.groups;
     this.messageGroups = UniqueIdRules.listGroups(enqueue.getBatchesList());
   }
@@ -68,17 +72,15 @@ final class UniqueIds {
   }
 
   /**
-   * Returns the groups of the duplicates whose IDs were stored without a group, and those that a
-   * rollback may have lost: a new group of that name waits for the originals only after a join.
+   * Returns the groups of the duplicates whose IDs were stored without a group, or before a
+   * recovery: a rollback may have lost that group, and a new one of its name must fail.
    */
   Set<String> listGroupsToJoin() {
     Set<String> groups = new LinkedHashSet<>(0);
     for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
       Entry row = retained.findRow(toRowKey(id));
       String group = getGroup(id);
-      if (row != null
-          && !group.isEmpty()
-          && (!row.hasOriginalGroup() || accounting.predatesRecovery(group))) {
+      if (row != null && !group.isEmpty() && (!row.hasOriginalGroup() || predatesRecovery(row))) {
         groups.add(group);
       }
     }
@@ -123,9 +125,13 @@ final class UniqueIds {
     for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
       RowKey key = toRowKey(id);
       if (duplicateIndexes.get(id.getMessageIndex())) {
+        Entry row = requireNonNull(retained.findRow(key));
         outcome
             .addDuplicateIndexes(id.getMessageIndex())
-            .addOriginalSequences(requireNonNull(retained.findRow(key)).getOriginalSequence());
+            .addOriginalSequences(row.getOriginalSequence());
+        if (predatesRecovery(row)) {
+          accounting.recordLoss(getGroup(id));
+        }
       } else {
         long sequence = firstSequence + id.getMessageIndex() - outcome.getDuplicateIndexesCount();
         Entry.Builder row = Entry.newBuilder().setOriginalSequence(sequence);
@@ -139,6 +145,10 @@ final class UniqueIds {
     }
     counters.addToCounter(Counters.Counter.DUPLICATE_MESSAGES, outcome.getDuplicateIndexesCount());
     return outcome.build();
+  }
+
+  private boolean predatesRecovery(Entry row) {
+    return GroupRules.predatesRecovery(row.getOriginalSequence(), format);
   }
 
   private String getGroup(Command.UniqueId id) {

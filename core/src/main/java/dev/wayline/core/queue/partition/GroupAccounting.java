@@ -60,9 +60,9 @@ public final class GroupAccounting {
         || Iterables.all(groups, group -> groupCountsTable.hasJoined(member.get(), group));
   }
 
-  /** See {@link GroupCountsTable#predatesRecovery}. */
-  public boolean predatesRecovery(String group) {
-    return groupCountsTable.predatesRecovery(member.get(), group);
+  /** See {@link GroupCountsTable#recordLoss}. */
+  public void recordLoss(String group) {
+    groupCountsTable.recordLoss(member.get(), group);
   }
 
   /** See {@link GroupCountsTable#joinGroups}. */
