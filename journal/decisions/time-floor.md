@@ -34,8 +34,22 @@ A model, as a tester, then showed that the median was a wrong guess. After a rol
 The floor now takes the later of the two real clocks. If they are over 15 minutes apart it takes the earlier, unless the cluster time shows that this one has gone back. The tester also disabled the floor for a year with the operator's clock at `recover`,
 so `recover` and `restore` take the earlier of theirs and the store's.
 
-Two clocks cannot tell which of them is wrong, so two of its finds stay. A clock that was 10 minutes fast leaves its keys above the floor for 10 minutes, and a rollback within them repeats a token. A store that resumes an hour back, and checks no signature's time, lowers tokens.
-A random step for a key that is above the floor was rejected without a trial: each load would take the key further ahead.
+## A key that is ahead of the time
+
+That tester also found that a clock which was 10 minutes fast leaves its keys above the floor for 10 minutes. Every history from a snapshot of such a key counted on from the same token.
+
+No function of the two clocks can keep the *order* in all cases. Write the floor as the store's time plus g(d), where d is the server's lead. A store that goes back by d needs g(d) >= g(0) + d, and a fast server that is corrected needs g(d) <= g(0).
+A store's clock is the likelier to be wrong at a rollback, because it resumes with its snapshot, so the later clock still wins. But *uniqueness* only needs a floor that keeps rising. Only the last option was built:
+
+| Option | Verdict |
+|---|---|
+| A random step for a key that is above the floor | Each load takes the key further ahead, and 2^40 numbers leave few random bits |
+| The time plus 15 minutes, for such a key | Stores nothing, but a skew of 1 ms between two servers would keep a busy key 15 minutes ahead for ever |
+| Store the lead in the root, and keep it | The best order after a fast clock, but the root then stays exposed to a store that goes back, for ever |
+| Store one number, and continue it by the earlier clock | The correction of a *slow* clock would look like elapsed time, and take the floor 5 minutes ahead |
+| **Store the floor and both clocks, and continue it at half rate** | Chosen (`TimeFloor`). The elapsed time is the smaller of the two that did not go back. The time catches up after twice the lead. A root stores nothing while the clocks agree within 2.4 s |
+
+`FastClockRollbackTest` takes three histories from one snapshot, after a fast server and after a fast store. With the planted bug `rollback-floor-stops-ahead`, which is the earlier behaviour, it fails.
 
 ## Cost
 
@@ -47,6 +61,7 @@ Every random seed and the tests of rollbacks use the present time. Tests on real
 ## What remains
 
 - Lost writes stay lost, and versions repeat until `recover`.
+- Tokens can be lower than lost ones if a clock was fast in the lost history, or if a store that checks no signature's time resumes over 15 minutes back. A later load then repeats a lost token of the key only if it falls on that token's millisecond.
 - A partition that takes over 1,000 messages a second outruns the floor, so its IDs can repeat. [Its receipts cannot](receipt-nonce.md). A key would need over 1,000 commits a second.
 - A restore or recovery whose generation is below that of another history issues lower tokens, though not the same ones. Only `--min-generation` or [a server's file](local-rollback-evidence.md) knows that history.
   So the flag stays. So does a backup's count of its restores, which also separates busy partitions and needs no clock.

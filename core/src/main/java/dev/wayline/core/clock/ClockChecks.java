@@ -6,19 +6,24 @@ package dev.wayline.core.clock;
  */
 public final class ClockChecks {
   /** A {@code Date} header is truncated to seconds, and then spends some time in transit. */
-  private static final long STORE_ERROR_MILLIS = 1200;
+  public static final long STORE_ERROR_MILLIS = 1200;
 
   /** A start below the cluster time of existing roots would shorten new delays when they load. */
   private static final long MAX_UNCHECKED_LEAD_MILLIS = 30_000;
 
   /** S3 refuses a request whose signature is further from its own time. */
-  private static final long MAX_SKEW_MILLIS = 900_000;
+  public static final long MAX_SKEW_MILLIS = 900_000;
 
   private ClockChecks() {}
 
   /** The cluster time, a server's wall time and the store's time at one moment. */
   public record Reading(long clusterMillis, long wallMillis, long storeMillis) {
     public static final Reading NONE = new Reading(0, 0, 0);
+
+    /** The cluster time stands in for a store whose responses have no {@code Date} header. */
+    public long getStoreOrClusterMillis() {
+      return storeMillis == 0 ? clusterMillis : storeMillis;
+    }
   }
 
   /** Returns the cluster time of a server that has no peer. {@code saved} is from the bucket. */
@@ -37,7 +42,7 @@ public final class ClockChecks {
    * and the cluster time does not show that the other has gone back.
    */
   public static long estimateWallMillis(Reading now) {
-    long storeMillis = now.storeMillis == 0 ? now.clusterMillis : now.storeMillis;
+    long storeMillis = now.getStoreOrClusterMillis();
     long earlierMillis = Math.min(now.wallMillis, storeMillis);
     long laterMillis = Math.max(now.wallMillis, storeMillis);
     boolean trustsLater =

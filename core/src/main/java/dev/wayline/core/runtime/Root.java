@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.TaskScope;
-import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.expiry.FailoverGraceCutoff;
 import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.memory.StateMemory;
@@ -60,7 +59,7 @@ public final class Root implements RootView, Effects.Host {
   private final Compactor compactor;
   private final ExpiryTimer expiryTimer;
   private final long term;
-  private final long timeFloor;
+  private final TimeFloor timeFloor;
   private long deliveryNonce;
   private StateMachine machine = _ -> {};
   private CommitWaiters waiters = new CommitWaiters();
@@ -115,9 +114,7 @@ public final class Root implements RootView, Effects.Host {
     deduplicator = new Deduplicator(storage, content.getRecords(), clock, effects);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
-    timeFloor =
-        NumberFloors.computeTimeFloor(
-            getFormat(), ClockChecks.estimateWallMillis(storage.readClocks()));
+    timeFloor = new TimeFloor(version, storage.readClocks());
   }
 
   @Override
@@ -198,7 +195,7 @@ public final class Root implements RootView, Effects.Host {
    */
   @Override
   public long getTimeFloor() {
-    return timeFloor;
+    return NumberFloors.computeTimeFloor(getFormat(), timeFloor.getMillis());
   }
 
   /** Returns a random number for this load's deliveries, or 0 below feature level 4. */
@@ -374,9 +371,11 @@ public final class Root implements RootView, Effects.Host {
     RootContent.NextVersion next = content.buildNextVersion(getClockMillis());
     clock.stampVersion(next.version().setCommitId(getLoop().getRandom().nextLong()));
     failoverGraceCutoff.stampVersion(next.version(), getTable().getExpiries().getNextMillis());
-    if (getId().kind() == RootRef.Kind.SHARD
-        && getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
-      next.version().setShardCount(getFormat().getShardCount());
+    if (getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      timeFloor.stampVersion(next.version());
+      if (getId().kind() == RootRef.Kind.SHARD) {
+        next.version().setShardCount(getFormat().getShardCount());
+      }
     }
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()

@@ -1,8 +1,5 @@
 package dev.wayline.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
 import dev.wayline.core.port.Layout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +36,7 @@ final class ColdRollbackTest {
       simulation.cluster.setWallOffsetMillis(address, 600_000);
     }
 
-    expectViolation(simulation, "follows token");
+    new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0);
   }
 
   @ParameterizedTest
@@ -47,15 +44,5 @@ final class ColdRollbackTest {
   void noReceiptRepeatsBelowFeatureLevel4(Layout layout) {
     new ColdRollbackRun(Simulations.createSimulation(layout, 3, Cluster::useRelease04))
         .runScenario(/* hasValidClocks= */ true, 0);
-  }
-
-  private static void expectViolation(Simulation simulation, String message) {
-    Throwable violation =
-        catchThrowable(
-            () -> new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0));
-    if (violation != null) {
-      assertThat(violation).hasMessageContaining(message);
-    }
-    KnownIssue.expectFailure(() -> assertThat(violation).isNull());
   }
 }
