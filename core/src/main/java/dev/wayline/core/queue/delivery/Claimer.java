@@ -331,7 +331,7 @@ public final class Claimer {
 
   /** Below feature level 4, a plain message's nonce is its token, which 0.4.0 does not read. */
   private long drawPlainToken() {
-    return root.getDeliveryNonce() != 0 ? 0 : root.getLoop().getRandom().nextLong(1, 1L << 49);
+    return root.getDeliveryNonce() != 0 ? 0 : root.getRandom().nextLong(1, 1L << 49);
   }
 
   /** A {@code next} is empty among idle consumers, unless its completion is in the same root. */
