@@ -42,7 +42,11 @@ final class ColdRollbackTest {
   @ParameterizedTest
   @EnumSource
   void noReceiptRepeatsBelowFeatureLevel4(Layout layout) {
-    new ColdRollbackRun(Simulations.createSimulation(layout, 3, Cluster::useRelease04))
-        .runScenario(/* hasValidClocks= */ true, 0);
+    // Whether the numbers of a receipt repeat depends on the schedule.
+    for (int index = 0; index < 10; index++) {
+      Simulation simulation = Simulations.createSimulation(layout, 3, Cluster::useRelease04);
+      simulation.scheduler.runForMillis(100L * index);
+      new ColdRollbackRun(simulation).runScenario(/* hasValidClocks= */ true, 0);
+    }
   }
 }
