@@ -1,11 +1,12 @@
 package dev.wayline.store;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -18,17 +19,23 @@ import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens channels to one endpoint: DNS, TCP and TLS. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's futures return themselves, for chaining.
 final class Connector {
   private final Endpoint endpoint;
+  private final AddressSelector selector;
   private final @Nullable SslContext sslContext;
   private final int timeoutMillis;
 
-  Connector(Endpoint endpoint, @Nullable SslContext sslContext, Duration timeout) {
+  Connector(
+      Endpoint endpoint,
+      AddressSelector selector,
+      @Nullable SslContext sslContext,
+      Duration timeout) {
+    this.selector = selector;
     this.endpoint = endpoint;
     this.sslContext = sslContext;
     this.timeoutMillis = Math.toIntExact(timeout.toMillis());
@@ -45,10 +52,9 @@ final class Connector {
     Thread.startVirtualThread(
         () -> {
           try {
-            InetAddress[] addresses = InetAddress.getAllByName(endpoint.host());
-            int index = ThreadLocalRandom.current().nextInt(addresses.length);
+            List<InetAddress> addresses = selector.listAddresses();
             if (!loop.isShuttingDown()) {
-              connectToAddress(addresses[index], loop, handler, promise);
+              connectToFirst(addresses, System.nanoTime(), loop, handler, promise);
             }
           } catch (UnknownHostException | RuntimeException e) {
             promise.tryFailure(e);
@@ -57,8 +63,13 @@ final class Connector {
     return promise;
   }
 
-  private void connectToAddress(
-      InetAddress address, EventLoop loop, ChannelHandler handler, Promise<Channel> promise) {
+  /** Goes on with the next address while the timeout since {@code startNanos} has not passed. */
+  private void connectToFirst(
+      List<InetAddress> addresses,
+      long startNanos,
+      EventLoop loop,
+      ChannelHandler handler,
+      Promise<Channel> promise) {
     ChannelFuture connected =
         new Bootstrap()
             .group(loop)
@@ -67,33 +78,42 @@ final class Connector {
             // A store may answer and close during an upload. Read that answer after the write
             // fails.
             .option(ChannelOption.AUTO_CLOSE, false)
-            .handler(createInitializer(handler))
-            .connect(address, endpoint.port());
+            .handler(
+                new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)))
+            .connect(addresses.getFirst(), endpoint.port());
     connected.addListener(
         _ -> {
-          if (!connected.isSuccess()) {
-            promise.setFailure(connected.cause());
-          } else if (sslContext == null) {
-            promise.setSuccess(connected.channel());
+          if (connected.isSuccess()) {
+            promise.addListener(_ -> recordResult(addresses.getFirst(), promise));
+            startProtocol(connected.channel(), handler, promise);
+            return;
+          }
+          selector.recordFailure(addresses.getFirst());
+          if (addresses.size() > 1
+              && NANOSECONDS.toMillis(System.nanoTime() - startNanos) < timeoutMillis) {
+            connectToFirst(
+                addresses.subList(1, addresses.size()), startNanos, loop, handler, promise);
           } else {
-            SslHandler tls = connected.channel().pipeline().get(SslHandler.class);
-            PromiseNotifier.cascade(tls.handshakeFuture(), promise);
+            promise.setFailure(connected.cause());
           }
         });
   }
 
-  private ChannelHandler createInitializer(ChannelHandler handler) {
-    return new ChannelInitializer<Channel>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        if (sslContext != null) {
-          SslHandler tls = sslContext.newHandler(channel.alloc(), endpoint.host(), endpoint.port());
-          tls.setHandshakeTimeoutMillis(timeoutMillis);
-          channel.pipeline().addLast(tls);
-        }
-        HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE);
-        channel.pipeline().addLast(new HttpResponseDecoder(config), handler);
-      }
-    };
+  private void recordResult(InetAddress address, Future<Channel> handshake) {
+    if (!handshake.isSuccess()) {
+      selector.recordFailure(address);
+    }
+  }
+
+  private void startProtocol(Channel channel, ChannelHandler handler, Promise<Channel> promise) {
+    channel.pipeline().addLast(handler);
+    if (sslContext == null) {
+      promise.setSuccess(channel);
+      return;
+    }
+    SslHandler tls = sslContext.newHandler(channel.alloc(), endpoint.host(), endpoint.port());
+    tls.setHandshakeTimeoutMillis(timeoutMillis);
+    channel.pipeline().addFirst(tls);
+    PromiseNotifier.cascade(tls.handshakeFuture(), promise);
   }
 }

@@ -15,26 +15,34 @@ record Endpoint(boolean usesTls, String host, int port, String hostHeader, Strin
   static final String MINIO_HEALTH_PATH = "/minio/health/cluster";
 
   static List<Endpoint> listEndpoints(StoreConfig config) {
-    String bucketPath = "/" + config.bucket();
+    Addressing addressing = config.addressing();
     if (!config.endpoints().isEmpty()) {
-      return config.endpoints().stream().map(url -> fromUrl(url, bucketPath)).toList();
+      return config.endpoints().stream()
+          .map(url -> fromUrl(url, config.bucket(), addressing.usesVirtualHost()))
+          .toList();
     }
-    String dnsSuffix = PartitionMetadata.of(Region.of(config.region())).dnsSuffix();
-    String host = "s3." + config.region() + "." + dnsSuffix;
-    // Amazon's wildcard certificate covers one DNS label, so a name with dots needs path style.
+    String host =
+        (addressing.usesFips() ? "s3-fips." : "s3.")
+            + (addressing.usesDualStack() ? "dualstack." : "")
+            + config.region()
+            + "."
+            + PartitionMetadata.of(Region.of(config.region())).dnsSuffix();
     return List.of(
-        config.bucket().matches("[a-z0-9-]{2,62}[a-z0-9]")
-            ? fromUrl(URI.create("https://" + config.bucket() + "." + host), "")
-            : fromUrl(URI.create("https://" + host), bucketPath));
+        fromUrl(
+            URI.create("https://" + host),
+            config.bucket(),
+            StoreConfig.isDnsLabel(config.bucket())));
   }
 
-  private static Endpoint fromUrl(URI url, String bucketPath) {
+  private static Endpoint fromUrl(URI url, String bucket, boolean usesVirtualHost) {
     boolean usesTls = url.getScheme().equals("https");
     int defaultPort = usesTls ? 443 : 80;
     int port = url.getPort() < 0 ? defaultPort : url.getPort();
-    String hostHeader = port == defaultPort ? url.getHost() : url.getHost() + ":" + port;
-    String hostWithoutBrackets = url.getHost().replaceAll("[\\[\\]]", "");
-    return new Endpoint(usesTls, hostWithoutBrackets, port, hostHeader, bucketPath);
+    String host = usesVirtualHost ? bucket + "." + url.getHost() : url.getHost();
+    String hostHeader = port == defaultPort ? host : host + ":" + port;
+    String hostWithoutBrackets = host.replaceAll("[\\[\\]]", "");
+    return new Endpoint(
+        usesTls, hostWithoutBrackets, port, hostHeader, usesVirtualHost ? "" : "/" + bucket);
   }
 
   /** Returns the path of an object, or of the bucket when {@code encodedKey} is empty. */

@@ -21,6 +21,7 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.ListResult;
 import dev.wayline.core.port.ObjectStore.NotFound;
+import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
@@ -249,12 +250,20 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private static DeleteResult mergeDeleteResults(List<DeleteResult> results) {
+    List<String> remainingNames = new ArrayList<>();
+    Failed partialFailure = null;
     for (DeleteResult result : results) {
       if (result instanceof Failed(boolean mayBeApplied, String reason, Failed.Cause cause)) {
         return new Failed(mayBeApplied || results.size() > 1, reason, cause);
       }
+      if (result instanceof PartlyDeleted partial) {
+        remainingNames.addAll(partial.remainingNames());
+        partialFailure = partial.failure();
+      }
     }
-    return new Deleted();
+    return partialFailure == null
+        ? new Deleted()
+        : new PartlyDeleted(remainingNames, partialFailure);
   }
 
   private void deleteAtEndpoint(List<String> names, Consumer<DeleteResult> callback) {
@@ -264,7 +273,7 @@ final class S3ObjectStore implements ObjectStore {
     sendRequest(
         names.getFirst(),
         new S3Request("POST", "", "delete=", List.of(checksum), body, names.size()),
-        response -> callback.accept(S3Xml.decodeDeleteResponse(response)),
+        response -> callback.accept(S3Xml.decodeDeleteResponse(response, storePrefix, names)),
         callback::accept);
   }
 

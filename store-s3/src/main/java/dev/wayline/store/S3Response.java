@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Failed;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,8 +13,6 @@ import java.util.regex.Pattern;
 record S3Response(int status, HttpHeaders headers, ByteString body) {
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]{1,64})</Code>");
   private static final int ERROR_CODE_SEARCH_BYTES = 2048;
-  private static final Set<String> PERMANENT_ERROR_CODES =
-      Set.of("EntityTooLarge", "KeyTooLongError", "MaxMessageLengthExceeded");
 
   /** Returns the ETag without quotation marks, or an empty string. */
   String getTag() {
@@ -48,11 +45,19 @@ record S3Response(int status, HttpHeaders headers, ByteString body) {
   private Failed.Cause getFailureCause() {
     return switch (status) {
       case 429, 503 -> Failed.Cause.THROTTLED;
+      case 409 -> Failed.Cause.CONFLICT;
       case 405, 411, 413, 414, 501 -> Failed.Cause.PERMANENT;
-      default ->
-          PERMANENT_ERROR_CODES.contains(getErrorCode())
-              ? Failed.Cause.PERMANENT
-              : Failed.Cause.TRANSIENT;
+      default -> classifyErrorCode(getErrorCode());
+    };
+  }
+
+  /** For errors without a status of their own, such as those inside a response of status 200. */
+  static Failed.Cause classifyErrorCode(String code) {
+    return switch (code) {
+      case "SlowDown" -> Failed.Cause.THROTTLED;
+      case "EntityTooLarge", "KeyTooLongError", "MaxMessageLengthExceeded" ->
+          Failed.Cause.PERMANENT;
+      default -> Failed.Cause.TRANSIENT;
     };
   }
 

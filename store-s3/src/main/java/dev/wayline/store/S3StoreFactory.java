@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -71,7 +72,8 @@ public final class S3StoreFactory implements AutoCloseable {
     this.limits = limits;
     for (Endpoint endpoint : Endpoint.listEndpoints(config)) {
       SslContext sslContext = endpoint.usesTls() ? buildSslContext(tls) : null;
-      connectors.add(new Connector(endpoint, sslContext, limits.baseTimeout()));
+      var selector = new AddressSelector(() -> InetAddress.getAllByName(endpoint.host()));
+      connectors.add(new Connector(endpoint, selector, sslContext, limits.baseTimeout()));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.xml.XmlEscapers;
 import com.google.protobuf.ByteString;
@@ -11,10 +12,13 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.ListResult;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import java.net.URLDecoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
@@ -34,7 +38,7 @@ final class S3Xml {
   }
 
   /** A response with status 200 may still report an error, for some keys or for the request. */
-  static DeleteResult decodeDeleteResponse(S3Response response) {
+  static DeleteResult decodeDeleteResponse(S3Response response, String prefix, List<String> names) {
     try {
       XmlElement root = parseDocument(response, "DeleteResult");
       if (root == null) {
@@ -47,11 +51,22 @@ final class S3Xml {
       if (errors.isEmpty()) {
         return new Deleted();
       }
-      XmlElement first = errors.getFirst();
-      return new Failed(
-          true,
-          "cannot delete %d of the objects; %s: %s"
-              .formatted(errors.size(), getText(first, "Key"), getText(first, "Code")));
+      Predicate<XmlElement> isThrottled =
+          error -> S3Response.classifyErrorCode(getText(error, "Code")) == Failed.Cause.THROTTLED;
+      XmlElement worst = errors.stream().filter(isThrottled).findFirst().orElse(errors.getFirst());
+      Failed failure =
+          new Failed(
+              true,
+              "cannot delete %d of the objects; %s: %s"
+                  .formatted(errors.size(), getText(worst, "Key"), getText(worst, "Code")),
+              S3Response.classifyErrorCode(getText(worst, "Code")));
+      Set<String> failedKeys = errors.stream().map(error -> getText(error, "Key")).collect(toSet());
+      List<String> remainingNames =
+          names.stream().filter(name -> failedKeys.contains(prefix + name)).toList();
+      // A key that the request did not name leaves open which objects remain.
+      return remainingNames.size() < failedKeys.size()
+          ? failure
+          : new PartlyDeleted(remainingNames, failure);
     } catch (RuntimeException e) {
       return new Failed(true, "malformed DeleteObjects response: " + e.getMessage());
     }

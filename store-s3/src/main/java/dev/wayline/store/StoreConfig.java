@@ -3,6 +3,7 @@ package dev.wayline.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.InetAddresses;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
@@ -16,7 +17,12 @@ import java.util.regex.Pattern;
  * @param endpoints the S3-compatible servers over which names are sharded; empty for Amazon S3
  */
 public record StoreConfig(
-    String bucket, String prefix, List<URI> endpoints, String region, Encryption encryption) {
+    String bucket,
+    String prefix,
+    List<URI> endpoints,
+    String region,
+    Encryption encryption,
+    Addressing addressing) {
   private static final int MAX_PREFIX_BYTES = 256;
 
   /** Names are sharded by one hexadecimal digit. */
@@ -47,6 +53,16 @@ public record StoreConfig(
         MAX_ENDPOINT_COUNT,
         endpoints.size());
     endpoints.forEach(StoreConfig::checkEndpoint);
+    boolean needsVirtualHost =
+        endpoints.isEmpty() ? addressing.usesFips() : addressing.usesVirtualHost();
+    checkArgument(
+        !needsVirtualHost || isDnsLabel(bucket),
+        "FIPS endpoints and --store-virtual-host need a bucket name of lowercase letters, digits and hyphens, got '%s'",
+        bucket);
+    checkArgument(
+        !needsVirtualHost
+            || endpoints.stream().noneMatch(url -> InetAddresses.isUriInetAddress(url.getHost())),
+        "--store-virtual-host needs an endpoint with a host name, not an IP address");
   }
 
   /** Parses {@code s3://bucket/prefix}. Errors omit the URLs, which may contain a password. */
@@ -59,15 +75,25 @@ public record StoreConfig(
         path == null || path.isEmpty() ? "" : path + "/",
         endpointUrls.stream().map(StoreConfig::parseEndpoint).toList(),
         region.strip(),
-        Encryption.BUCKET_DEFAULT);
+        Encryption.BUCKET_DEFAULT,
+        Addressing.DEFAULT);
   }
 
   StoreConfig withEncryption(Encryption newEncryption) {
-    return new StoreConfig(bucket, prefix, endpoints, region, newEncryption);
+    return new StoreConfig(bucket, prefix, endpoints, region, newEncryption, addressing);
+  }
+
+  StoreConfig withAddressing(Addressing newAddressing) {
+    return new StoreConfig(bucket, prefix, endpoints, region, encryption, newAddressing);
   }
 
   public String getUrl() {
     return "s3://" + bucket + "/" + prefix;
+  }
+
+  /** A wildcard certificate covers one DNS label, so any other bucket name needs path style. */
+  static boolean isDnsLabel(String bucket) {
+    return bucket.matches("[a-z0-9][a-z0-9-]{1,61}[a-z0-9]");
   }
 
   private static URI parseEndpoint(String url) {

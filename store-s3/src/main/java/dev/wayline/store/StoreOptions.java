@@ -14,6 +14,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import software.amazon.awssdk.awscore.endpoint.DualstackEnabledProvider;
+import software.amazon.awssdk.awscore.endpoint.FipsEnabledProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -44,6 +46,13 @@ public final class StoreOptions {
               + " endpoints, so their order must never change. Default: AWS_ENDPOINT_URL_S3,"
               + " AWS_ENDPOINT_URL, or else Amazon S3. Env: WAYLINE_STORE_ENDPOINT.")
   private @Nullable List<String> endpointUrls;
+
+  @Option(
+      names = "--store-virtual-host",
+      defaultValue = "${env:WAYLINE_STORE_VIRTUAL_HOST:-false}",
+      description =
+          "Addresses the bucket as BUCKET.HOST at --store-endpoint, in place of HOST/BUCKET. Env: WAYLINE_STORE_VIRTUAL_HOST.")
+  private boolean usesVirtualHost;
 
   @Option(
       names = "--store-region",
@@ -84,7 +93,12 @@ public final class StoreOptions {
               requireNonNull(storeUrl),
               endpoints,
               region != null ? region : findDefaultRegion(endpoints.isEmpty()))
-          .withEncryption(new Encryption(encryption, kmsKeyId));
+          .withEncryption(new Encryption(encryption, kmsKeyId))
+          .withAddressing(
+              new Addressing(
+                  FipsEnabledProvider.builder().build().isFipsEnabled().orElse(false),
+                  DualstackEnabledProvider.builder().build().isDualstackEnabled().orElse(false),
+                  usesVirtualHost));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }
@@ -103,7 +117,12 @@ public final class StoreOptions {
               requireNonNullElse(
                   otherEndpointUrls, Lists.transform(config.endpoints(), URI::toString)),
               requireNonNullElse(otherRegion, config.region()))
-          .withEncryption(config.encryption());
+          .withEncryption(config.encryption())
+          .withAddressing(
+              new Addressing(
+                  config.addressing().usesFips(),
+                  config.addressing().usesDualStack(),
+                  usesVirtualHost && otherEndpointUrls == null));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }

@@ -18,12 +18,14 @@ import dev.wayline.core.port.ObjectStore.ListResult;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.transport.FutureStore;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -43,7 +45,7 @@ final class ResponseMappingTest {
     "400, BadDigest, false, TRANSIENT",
     "400, EntityTooLarge, false, PERMANENT",
     "403, AccessDenied, false, TRANSIENT",
-    "409, ConditionalRequestConflict, false, TRANSIENT",
+    "409, ConditionalRequestConflict, false, CONFLICT",
     "200, InternalError, true, TRANSIENT",
     "307, TemporaryRedirect, true, TRANSIENT",
     "404, NoSuchBucket, true, TRANSIENT",
@@ -156,9 +158,29 @@ final class ResponseMappingTest {
     assertThat(deleteObjects("<DeleteResult>" + missing + denied + "</DeleteResult>"))
         .isEqualTo(new Failed(true, "cannot delete 1 of the objects; a/2: AccessDenied"));
     assertThat(deleteObjects("<Error><Code>SlowDown</Code></Error>"))
-        .isEqualTo(new Failed(true, "HTTP 200 SlowDown"));
+        .isEqualTo(new Failed(true, "HTTP 200 SlowDown", Failed.Cause.THROTTLED));
     assertThat(deleteObjects("<DeleteResult>")).isInstanceOf(Failed.class);
     assertThat(deleteObjects("")).isInstanceOf(Failed.class);
+  }
+
+  @Test
+  void slowDownForOneKeyOfADeleteIsThrottling() throws Exception {
+    String response =
+        "<DeleteResult><Error><Key>%s</Key><Code>SlowDown</Code></Error></DeleteResult>";
+    String reason = "cannot delete 1 of the objects; %s: SlowDown";
+
+    var body = ByteString.copyFromUtf8(response.formatted("prefix/a/1"));
+    assertThat(
+            S3Xml.decodeDeleteResponse(
+                new S3Response(200, EmptyHttpHeaders.INSTANCE, body),
+                "prefix/",
+                List.of("a/1", "a/2")))
+        .isEqualTo(
+            new PartlyDeleted(
+                List.of("a/1"),
+                new Failed(true, reason.formatted("prefix/a/1"), Failed.Cause.THROTTLED)));
+    assertThat(deleteObjects(response.formatted("other")))
+        .isEqualTo(new Failed(true, reason.formatted("other"), Failed.Cause.THROTTLED));
   }
 
   @Test

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
 /** Parses options into endpoints. It opens no connection. */
+@Isolated
 final class StoreOptionsTest {
   @ParameterizedTest
   @CsvSource({
@@ -25,7 +27,12 @@ final class StoreOptionsTest {
     assertThat(parseOptions("--store", url, "--store-region", "eu-west-1"))
         .isEqualTo(
             new StoreConfig(
-                "b-1", expectedPrefix, List.of(), "eu-west-1", Encryption.BUCKET_DEFAULT));
+                "b-1",
+                expectedPrefix,
+                List.of(),
+                "eu-west-1",
+                Encryption.BUCKET_DEFAULT,
+                Addressing.DEFAULT));
   }
 
   @ParameterizedTest
@@ -42,6 +49,37 @@ final class StoreOptionsTest {
     assertThat(endpoint.usesTls()).isTrue();
     assertThat(endpoint.hostHeader()).isEqualTo(expectedHost);
     assertThat(endpoint.getPath("key")).isEqualTo(expectedPath);
+  }
+
+  /** The SDK reads these properties, then the variables of the same name, and then the profile. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, data.s3-fips.us-east-1.amazonaws.com",
+    "false, true, data.s3.dualstack.us-east-1.amazonaws.com",
+    "true, true, data.s3-fips.dualstack.us-east-1.amazonaws.com"
+  })
+  void honoursTheFipsAndDualStackSettings(
+      String usesFips, String usesDualStack, String expectedHost) {
+    System.setProperty("aws.useFipsEndpoint", usesFips);
+    System.setProperty("aws.useDualstackEndpoint", usesDualStack);
+    try {
+      assertThat(
+              Endpoint.listEndpoints(parseOptions("--store=s3://data", "--store-region=us-east-1")))
+          .containsExactly(new Endpoint(true, expectedHost, 443, expectedHost, ""));
+    } finally {
+      System.clearProperty("aws.useFipsEndpoint");
+      System.clearProperty("aws.useDualstackEndpoint");
+    }
+  }
+
+  @Test
+  void addressesACustomEndpointAsAVirtualHost() {
+    StoreConfig config =
+        parseOptions(
+            "--store=s3://data", "--store-endpoint=http://a.invalid:9000", "--store-virtual-host");
+
+    assertThat(Endpoint.listEndpoints(config))
+        .containsExactly(new Endpoint(false, "data.a.invalid", 9000, "data.a.invalid:9000", ""));
   }
 
   @Test
@@ -61,6 +99,8 @@ final class StoreOptionsTest {
     "--store-region=eu-west-1, Missing required option",
     "--store=s3://data --store-region=a --store-encryption=des, AES256 or aws:kms",
     "--store=s3://data --store-region=a --store-kms-key=id, --store-encryption aws:kms",
+    "--store=s3://a.b --store-endpoint=http://a.invalid --store-virtual-host, lowercase letters",
+    "--store=s3://data --store-endpoint=http://[::1] --store-virtual-host, not an IP address",
     "--store=data, s3://bucket[/prefix]",
     "--store=s3://key:password@data, s3://bucket[/prefix]",
     "--store=s3://, invalid bucket name",

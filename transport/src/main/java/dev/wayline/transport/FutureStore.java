@@ -5,6 +5,7 @@ import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.DeleteResult;
 import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.ListResult;
+import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
@@ -37,8 +38,10 @@ public final class FutureStore {
     return callOnLoop(callback -> store.put(name, body, precondition, callback));
   }
 
+  /** Reports a partial deletion as its failure, after which the caller repeats all of it. */
   public CompletableFuture<DeleteResult> delete(List<String> names) {
-    return callOnLoop(callback -> store.delete(names, callback));
+    return this.<DeleteResult>callOnLoop(callback -> store.delete(names, callback))
+        .thenApply(result -> result instanceof PartlyDeleted partial ? partial.failure() : result);
   }
 
   public CompletableFuture<ListResult> list(String prefix, @Nullable String pageToken) {

@@ -6,6 +6,8 @@ import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.Deleted;
+import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import dev.wayline.core.proto.Blob;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -138,11 +140,19 @@ public final class Deleter {
     store.deleteObjects(
         names,
         result -> {
-          if (result instanceof Deleted) {
-            store.counters.addToCounter(Counter.DELETED_OBJECTS, names.size());
+          List<String> remainingNames =
+              switch (result) {
+                case Deleted _ -> List.of();
+                case PartlyDeleted partial -> partial.remainingNames();
+                case Failed _ -> names;
+              };
+          store.counters.addToCounter(
+              Counter.DELETED_OBJECTS, names.size() - remainingNames.size());
+          if (remainingNames.isEmpty()) {
             scheduleNextPage(names.size() == ObjectStore.MAX_DELETE_COUNT ? 0 : BATCH_MILLIS);
           } else if (attemptCount < MAX_ATTEMPT_COUNT) {
-            Backoff.scheduleRetry(loop, attemptCount, () -> deletePage(names, attemptCount + 1));
+            Backoff.scheduleRetry(
+                loop, attemptCount, () -> deletePage(remainingNames, attemptCount + 1));
           } else {
             scheduleNextPage(BATCH_MILLIS);
           }

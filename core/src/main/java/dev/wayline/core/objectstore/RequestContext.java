@@ -24,6 +24,9 @@ final class RequestContext {
   }
 
   void recordFailure(Failed failed) {
+    if (failed.cause() == Failed.Cause.CONFLICT) {
+      return; // A race with another writer, whose outcome the next attempt shows.
+    }
     counters.incrementCounter(Counter.STORE_FAILURES);
     if (failed.cause() == Failed.Cause.THROTTLED) {
       counters.incrementCounter(Counter.STORE_THROTTLED_REQUESTS);

@@ -6,6 +6,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import java.util.OptionalLong;
@@ -182,7 +183,12 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   private void handleResult(R result, long startMillis, long checkNumber) {
-    Failed failure = result instanceof Failed failed ? failed : null;
+    Failed failure =
+        switch (result) {
+          case Failed failed -> failed;
+          case PartlyDeleted partial -> partial.failure();
+          default -> null;
+        };
     // A queued hedge must not start before the handler has seen this result.
     operation.scheduler.removeRequest(this);
     operation.scheduler.recordResult(this, failure, startMillis);
@@ -208,7 +214,9 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     } else if (failure == null) {
       passBarrier(barrier, result, checksAfterResult ? barrier.requestCheck() : checkNumber);
     } else {
-      barrier.recordFailure();
+      if (failure.cause() != Failed.Cause.CONFLICT) {
+        barrier.recordFailure();
+      }
       deliverResult(result);
     }
   }

@@ -82,6 +82,9 @@ public interface ObjectStore {
 
   record Deleted() implements DeleteResult {}
 
+  /** The store deleted all objects except {@code remainingNames}. */
+  record PartlyDeleted(List<String> remainingNames, Failed failure) implements DeleteResult {}
+
   /** The result of {@link #list}. */
   sealed interface ListResult {}
 
@@ -104,6 +107,8 @@ public interface ObjectStore {
       TRANSIENT,
       /** A lower request rate. */
       THROTTLED,
+      /** The end of a concurrent write to the same name. The store itself is healthy. */
+      CONFLICT,
       /** Nothing, as with a body that is too large. */
       PERMANENT
     }

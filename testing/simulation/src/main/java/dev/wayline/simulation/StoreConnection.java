@@ -197,9 +197,13 @@ final class StoreConnection implements ObjectStore {
   private static Failed toFailed(StoreReply reply) {
     boolean isRefused =
         reply == StoreReply.Failure.CONFLICT || reply == StoreReply.Failure.ACCESS_DENIED;
-    boolean is503 =
-        reply == StoreReply.Failure.SLOW_DOWN || reply == StoreReply.Failure.UNAVAILABLE;
-    return new Failed(
-        !isRefused, reply.toString(), is503 ? Failed.Cause.THROTTLED : Failed.Cause.TRANSIENT);
+    Failed.Cause cause =
+        switch (reply) {
+          case StoreReply.Failure.SLOW_DOWN, StoreReply.Failure.UNAVAILABLE ->
+              Failed.Cause.THROTTLED;
+          case StoreReply.Failure.CONFLICT -> Failed.Cause.CONFLICT;
+          default -> Failed.Cause.TRANSIENT;
+        };
+    return new Failed(!isRefused, reply.toString(), cause);
   }
 }

@@ -60,7 +60,10 @@ final class S3Responses {
               ? createResponse(204, Unpooled.EMPTY_BUFFER)
               : encodeBulkDelete(request, storeRequest);
       case Page page -> encodePage(request, page);
-      case Failure failure -> encodeFailure(failure);
+      case Failure failure ->
+          failure == Failure.SLOW_DOWN && request.http.method().name().equals("POST")
+              ? encodeThrottledBulkDelete(storeRequest)
+              : encodeFailure(failure);
     };
   }
 
@@ -172,6 +175,18 @@ final class S3Responses {
         appendElement(xml, "Key", name.substring(name.indexOf('/') + 1));
         xml.append("</Deleted>");
       }
+    }
+    return createTextResponse(200, XML_TYPE, xml.append("</DeleteResult>").toString());
+  }
+
+  /** Amazon S3 reports throttling for each key, with status 200. */
+  private static FullHttpResponse encodeThrottledBulkDelete(StoreRequest delete) {
+    StringBuilder xml = new StringBuilder(startDocument("DeleteResult"));
+    for (String name : delete.names()) {
+      xml.append("<Error>");
+      appendElement(xml, "Key", name.substring(name.indexOf('/') + 1));
+      appendElement(xml, "Code", "SlowDown");
+      xml.append("</Error>");
     }
     return createTextResponse(200, XML_TYPE, xml.append("</DeleteResult>").toString());
   }
