@@ -8,12 +8,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the gRPC and HTTP/2 specifications require of a server. */
@@ -98,6 +100,74 @@ class GrpcConformanceTest {
     assertThat(client.countDataBytes() + client.countDataBytes()).isZero();
     client.writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, Unpooled.copyInt(100_000));
     assertThat(client.countDataBytes() + client.countDataBytes()).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/wayline.v1.Wayline/PutState",
+        "/wayline.v1.Wayline/Exchange",
+        "/grpc.health.v1.Health/Watch"
+      })
+  void streamEndsAtItsDeadline(String path) throws Exception {
+    int streamId = client.openStream(createHeaders().path(path).add("grpc-timeout", "300m"));
+    if (path.endsWith("Watch")) {
+      client.writeFrame(
+          Http2FrameTypes.DATA,
+          Http2Flags.END_STREAM,
+          streamId,
+          Unpooled.wrappedBuffer(new byte[5]));
+    }
+
+    Http2Headers response = client.readResponse();
+
+    assertThat(response.getInt("grpc-status")).isEqualTo(Status.Code.DEADLINE_EXCEEDED.value());
+    assertThat(response.get("grpc-message")).contains("300%20ms");
+  }
+
+  /** The last is an empty message in gzip, on a stream without {@code grpc-encoding}. */
+  @ParameterizedTest
+  @CsvSource({
+    "007fffffff, RESOURCE_EXHAUSTED, TOO_LARGE",
+    "0000000001ff, INTERNAL, INVALID_ARGUMENT",
+    "0000000009, INTERNAL, INVALID_ARGUMENT",
+    "'', UNIMPLEMENTED, INVALID_ARGUMENT",
+    "00000000000000000000, UNIMPLEMENTED, INVALID_ARGUMENT",
+    "01000000141f8b080000000000000303000000000000000000, INTERNAL, INVALID_ARGUMENT"
+  })
+  void invalidFramingHasTheStandardStatus(
+      String hexData, Status.Code expectedStatus, String expectedFailure) throws Exception {
+    int streamId = client.openStream(createHeaders());
+    client.writeFrame(
+        Http2FrameTypes.DATA,
+        Http2Flags.END_STREAM,
+        streamId,
+        Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hexData)));
+
+    Http2Headers response = client.readResponse();
+
+    assertThat(response.getInt("grpc-status")).isEqualTo(expectedStatus.value());
+    assertThat(response.get("grpc-message")).startsWith(expectedFailure);
+    assertThat(server.node.requests).isEmpty();
+  }
+
+  @Test
+  void grpcWebIsRefused() throws Exception {
+    assertThat(
+            client.sendCall(createHeaders().set("content-type", "application/grpc-web")).status())
+        .hasToString("415");
+    assertSuccess(createHeaders().set("content-type", "application/grpc+proto"));
+  }
+
+  @Test
+  void drainEndsWithTheLastProcessedStreamId() throws Exception {
+    assertSuccess(createHeaders());
+    assertSuccess(createHeaders());
+
+    server.server.stop();
+
+    assertThat(client.readGoAway()).isEqualTo(Integer.MAX_VALUE);
+    assertThat(client.readGoAway()).isEqualTo(3);
   }
 
   private void assertSuccess(Http2Headers headers) throws Exception {

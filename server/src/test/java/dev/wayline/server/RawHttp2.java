@@ -80,6 +80,15 @@ final class RawHttp2 implements AutoCloseable {
     return dataBytes;
   }
 
+  /** Returns the last stream ID of the next GOAWAY frame. */
+  int readGoAway() throws IOException {
+    Frame frame = readFrame();
+    while (frame.type != Http2FrameTypes.GO_AWAY) {
+      frame = readFrame();
+    }
+    return frame.payload.readInt();
+  }
+
   Http2Headers readResponse() throws IOException, Http2Exception {
     Http2Headers response = new DefaultHttp2Headers();
     while (true) {

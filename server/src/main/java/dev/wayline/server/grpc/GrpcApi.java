@@ -66,7 +66,18 @@ public final class GrpcApi {
     }
     try {
       stream.connection.checkNotDrained();
-      stream.setHandler(createHandler(stream, headers));
+      long timeoutMillis = GrpcHeaders.parseTimeoutMillis(headers);
+      RpcHandler handler = createHandler(stream, headers, timeoutMillis);
+      stream.setHandler(handler);
+      if (headers.contains("grpc-encoding", "gzip")) {
+        stream.enableGzip();
+      }
+      // The core answers a unary call before its deadline, with the outcome if it is known.
+      if (timeoutMillis != GrpcHeaders.NO_TIMEOUT
+          && !(handler instanceof UnaryRpc)
+          && !stream.hasEnded()) {
+        stream.startDeadline(timeoutMillis);
+      }
       if (stream.connection.isDraining()) {
         stream.getHandler().onDrainStarted();
       }
@@ -76,7 +87,7 @@ public final class GrpcApi {
     }
   }
 
-  private RpcHandler createHandler(GrpcStream stream, Http2Headers headers)
+  private RpcHandler createHandler(GrpcStream stream, Http2Headers headers, long timeoutMillis)
       throws RefusedException {
     String path = String.valueOf(headers.path());
     if (stream.isHealthCheck) {
@@ -99,7 +110,7 @@ public final class GrpcApi {
       }
       return operation.rpc().isServerStreaming()
           ? new DownloadRpc(stream, caller)
-          : new UnaryRpc(stream, caller, operation, GrpcHeaders.parseTimeoutMillis(headers));
+          : new UnaryRpc(stream, caller, operation, timeoutMillis);
     }
     if (path.equals(SERVICE_PATH + "Exchange")) {
       stream.connection.recordExchange();

@@ -287,13 +287,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
     if (!isDraining) {
       isDraining = true;
       // The highest stream ID accepts the RPCs that are already on their way.
-      var _ =
-          handler.goAway(
-              context,
-              Integer.MAX_VALUE,
-              Http2Error.NO_ERROR.code(),
-              Unpooled.EMPTY_BUFFER,
-              context.newPromise());
+      sendGoAway(Integer.MAX_VALUE);
       List.copyOf(streams.values()).forEach(stream -> stream.getHandler().onDrainStarted());
       scheduleFlush();
     }
@@ -302,9 +296,21 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   @Override
   public void onDrainFinished() {
     isDrained = true;
+    // A client may repeat the calls of later streams elsewhere, since none is processed.
+    sendGoAway(handler.connection().remote().lastStreamCreated());
     List.copyOf(streams.values()).forEach(stream -> stream.getHandler().onDrainFinished());
     // Netty closes the socket once the last stream has ended.
     var _ = client.getChannel().close();
+  }
+
+  private void sendGoAway(int lastStreamId) {
+    var _ =
+        handler.goAway(
+            context,
+            lastStreamId,
+            Http2Error.NO_ERROR.code(),
+            Unpooled.EMPTY_BUFFER,
+            context.newPromise());
   }
 
   private final class ErrorHandler extends ChannelInboundHandlerAdapter {

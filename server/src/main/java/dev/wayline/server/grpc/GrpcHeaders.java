@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.Base64;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The headers and trailers of the gRPC protocol. */
@@ -36,6 +37,7 @@ final class GrpcHeaders {
   private static final int MAX_MESSAGE_BYTES = 1700;
 
   static final int MAX_REQUEST_HEADER_BYTES = 8 << 10;
+  private static final Pattern GRPC_CONTENT_TYPE = Pattern.compile(CONTENT_TYPE + "([+;].*)?");
   private static final Escaper MESSAGE_ESCAPER = new PercentEscaper("-_.,:;'/", false);
 
   private GrpcHeaders() {}
@@ -70,7 +72,7 @@ final class GrpcHeaders {
           .status("431");
     }
     // A browser cannot send this content type to another origin without a preflight.
-    if (!request.get("content-type", "").toString().startsWith(CONTENT_TYPE)) {
+    if (!GRPC_CONTENT_TYPE.matcher(request.get("content-type", "")).matches()) {
       return createTrailers(Status.INTERNAL, "HTTP/2 serves only gRPC. Use HTTP/1.1.")
           .status("415");
     }

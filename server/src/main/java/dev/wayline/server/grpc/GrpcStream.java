@@ -5,13 +5,14 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MessageLite;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.gateway.SendBuffer;
 import dev.wayline.server.gateway.StallTimer;
 import dev.wayline.server.security.RefusedException;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.channel.ChannelFuture;
@@ -45,6 +46,7 @@ final class GrpcStream {
   private final StallTimer inputTimer;
   private RpcHandler handler = RpcHandler.NONE;
 
+  private Cancellable deadlineTimer = Cancellable.NONE;
   private int withheldWindowBytes;
   private boolean isInputPaused;
   private boolean hasInputEnded;
@@ -83,6 +85,21 @@ final class GrpcStream {
     ownMemory.reserveFor(0, 0);
   }
 
+  void enableGzip() {
+    deframer.enableGzip();
+  }
+
+  /** Ends the RPC after {@code timeoutMillis}, also if its client does not cancel it. */
+  void startDeadline(long timeoutMillis) {
+    String message = "The grpc-timeout of %d ms has passed.".formatted(timeoutMillis);
+    deadlineTimer =
+        gateway
+            .getLoop()
+            .schedule(
+                timeoutMillis,
+                () -> sendTrailers(GrpcHeaders.createTrailers(Status.DEADLINE_EXCEEDED, message)));
+  }
+
   RpcHandler getHandler() {
     return handler;
   }
@@ -106,13 +123,17 @@ final class GrpcStream {
       }
       if (endOfStream && !hasEnded) {
         if (deframer.isInsideMessage()) {
-          throw new RefusedException(
-              FailureCode.INVALID_ARGUMENT, "The stream ended inside a message.");
+          throw new FramingException("The stream ended inside a message.");
         }
         handler.onInputEnd();
       }
     } catch (RefusedException exception) {
-      sendFailure(exception.getFailure());
+      Failure failure = handler.translateFailure(exception.getFailure());
+      Http2Headers trailers = GrpcHeaders.createTrailers(failure);
+      if (exception instanceof FramingException framing && failure.equals(framing.getFailure())) {
+        trailers.setInt("grpc-status", framing.statusCode.value());
+      }
+      sendTrailers(trailers);
     }
     startInputTimer();
     withheldWindowBytes += isInputPaused ? byteCount : 0;
@@ -308,6 +329,7 @@ final class GrpcStream {
   private void endRpc() {
     if (!hasEnded) {
       hasEnded = true;
+      deadlineTimer.cancel();
       inputTimer.stop(0);
       // Deferred, because this may run inside a callback of the core or of the handler.
       context

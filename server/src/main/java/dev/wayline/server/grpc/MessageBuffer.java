@@ -6,7 +6,6 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
 import io.netty.buffer.ByteBuf;
@@ -37,8 +36,7 @@ final class MessageBuffer {
           countFields(CodedInputStream.newInstance(bytes), prototype.getDescriptorForType()));
       return (T) DiscardUnknownFieldsParser.wrap(prototype.getParserForType()).parseFrom(bytes);
     } catch (IOException exception) {
-      throw new RefusedException(
-          FailureCode.INVALID_ARGUMENT,
+      throw new FramingException(
           "The %s is malformed: %s"
               .formatted(prototype.getDescriptorForType().getName(), exception.getMessage()));
     }

@@ -3,6 +3,7 @@ package dev.wayline.server.grpc;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
@@ -19,6 +20,7 @@ final class MessageDeframer {
 
   private final RequestMemory compressionMemory;
   private final int maxMessageBytes;
+  private boolean acceptsGzip;
   private long header;
   private int headerByteCount;
   private int remainingBytes;
@@ -27,6 +29,10 @@ final class MessageDeframer {
   MessageDeframer(RequestMemory compressionMemory, int maxMessageBytes) {
     this.compressionMemory = compressionMemory;
     this.maxMessageBytes = maxMessageBytes;
+  }
+
+  void enableGzip() {
+    acceptsGzip = true;
   }
 
   boolean isInsideMessage() {
@@ -71,6 +77,8 @@ final class MessageDeframer {
     remainingBytes = checkLength(header & 0xffffffffL);
     if (header >>> Integer.SIZE == 0) {
       handler.onMessageStart(remainingBytes);
+    } else if (!acceptsGzip) {
+      throw new FramingException("A message is compressed, but grpc-encoding is not gzip.");
     } else {
       compressionMemory.reserveFor(remainingBytes, 0);
       compressedMessage = Unpooled.wrappedBuffer(new byte[remainingBytes]).clear();
@@ -89,15 +97,15 @@ final class MessageDeframer {
       handler.onMessageStart(byteCount);
       handler.onMessageData(Unpooled.wrappedBuffer(bytes));
     } catch (IOException exception) {
-      throw new RefusedException(
-          FailureCode.INVALID_ARGUMENT,
+      throw new FramingException(
           "A compressed message is not valid gzip, the only encoding that this server accepts.");
     }
   }
 
   private int checkLength(long byteCount) throws RefusedException {
     if (byteCount > maxMessageBytes) {
-      throw new RefusedException(
+      throw new FramingException(
+          Status.Code.RESOURCE_EXHAUSTED,
           FailureCode.TOO_LARGE,
           "The message has %d bytes, and the limit is %d.".formatted(byteCount, maxMessageBytes));
     }

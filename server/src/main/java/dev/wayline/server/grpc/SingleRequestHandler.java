@@ -6,6 +6,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
+import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** An RPC whose input is exactly one message. */
@@ -50,7 +51,9 @@ abstract class SingleRequestHandler<T extends Message> extends MessageHandler<T>
   }
 
   private static RefusedException createCountRefusal() {
-    return new RefusedException(
-        FailureCode.INVALID_ARGUMENT, "This method takes exactly one request message.");
+    return new FramingException(
+        Status.Code.UNIMPLEMENTED,
+        FailureCode.INVALID_ARGUMENT,
+        "This method takes exactly one request message.");
   }
 }

@@ -6,7 +6,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
 
 /** A request was refused before it reached the core. */
-public final class RefusedException extends Exception {
+public class RefusedException extends Exception {
   private static final int MAX_QUOTED_CODE_POINTS = 200;
 
   private final Failure failure;
