@@ -1,4 +1,4 @@
-# Three servers on one bucket. This file has not been applied to a cluster; see docs/operations.md.
+# Three servers on one bucket. No pod of this file has been run; see docs/operations.md.
 #
 # Set the image, the bucket and the region, give the service account access to the bucket, and
 # create the secret. The certificate must name wayline.default.svc.
@@ -18,6 +18,8 @@ metadata:
   name: wayline
 spec:
   replicas: 3
+  # A new server takes over its roots before the rollout stops the next one.
+  minReadySeconds: 15
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
@@ -30,6 +32,11 @@ spec:
       # A service named wayline would otherwise add variables with the server's own prefix.
       enableServiceLinks: false
       terminationGracePeriodSeconds: 60
+      securityContext:
+        seccompProfile: {type: RuntimeDefault}
+      # The default of 5 would try every search domain before the store's name.
+      dnsConfig:
+        options: [{name: ndots, value: "2"}]
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
@@ -98,11 +105,25 @@ spec:
   ports:
     - {name: api, port: 7400, targetPort: api}
 ---
+# Resolves to every server, so that Prometheus also scrapes those that are not ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: wayline-servers
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: wayline}
+  ports:
+    - {name: api, port: 7400, targetPort: api}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
   name: wayline
 spec:
   maxUnavailable: 1
+  # An outage of the store makes every pod unready, which must not block the drain of a node.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app: wayline}

@@ -56,7 +56,8 @@ def create_script_suites() -> list[Stage]:
             ["build"],
         ),
         Stage("scripts", [".ci/check-scripts"], ["tools"]),
-        Stage("alerts", [".ci/check-alerts"]),
+        Stage("alerts", [".ci/check-alerts"], ["tools"]),
+        Stage("kubernetes", ["deploy/check-kubernetes"]),
         Stage("models", [*LOW_PRIORITY, "testing/models/check"]),
     ]
 

@@ -93,6 +93,8 @@ class OperatorEndpointsTest {
             .putAllCounters(
                 Map.of(
                     "store_writes", 1_500_000L, "store_lists", 500_000L, "store_reads", 5_000_000L))
+            .putCounters("store_latency_milliseconds", 2500)
+            .putCounters("store_timed_write_millis", 500)
             .addQueues(
                 GetQueueResponse.newBuilder()
                     .setQueue("a\"\nb")
@@ -114,6 +116,8 @@ class OperatorEndpointsTest {
             "wayline_calls_total{operation=\"renew\",outcome=\"fenced\"} 1.0\n",
             "wayline_call_duration_seconds_count{operation=\"renew\",waiting=\"false\"} 1\n",
             "wayline_store_writes_total 1500000.0\n",
+            "wayline_store_latency_seconds_total 2.5\n",
+            "wayline_store_timed_write_seconds_total 0.5\n",
             "wayline_store_cost_dollars_total 12.0\n",
             "wayline_queue_messages{queue=\"a\\\"\\nb\",state=\"ready\"} 7.0\n",
             "wayline_queue_oldest_age_seconds{queue=\"a\\\"\\nb\"} 1.5\n",

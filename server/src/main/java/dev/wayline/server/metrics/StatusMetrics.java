@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Converts the core's {@link ServerStatus} to metrics. */
 final class StatusMetrics {
@@ -18,17 +19,13 @@ final class StatusMetrics {
   private static final double DOLLARS_PER_WRITE = 5e-6;
   private static final double DOLLARS_PER_READ = 0.4e-6;
 
+  private static final Pattern MILLISECONDS_SUFFIX = Pattern.compile("_millis(econds)?$");
+
   private StatusMetrics() {}
 
   static List<MetricSnapshot> createSnapshots(ServerStatus status, boolean ready) {
     List<MetricSnapshot> snapshots = new ArrayList<>(createHealthSnapshots(status));
-    status
-        .getCountersMap()
-        .forEach(
-            (name, value) ->
-                snapshots.add(
-                    createCounter(
-                        name, "Total " + name.replace('_', ' ') + ".", value.doubleValue())));
+    status.getCountersMap().forEach((name, value) -> snapshots.add(convertCounter(name, value)));
     long writeCount =
         status.getCountersOrDefault("store_writes", 0)
             + status.getCountersOrDefault("store_lists", 0);
@@ -123,6 +120,15 @@ final class StatusMetrics {
             "store_write_latency_seconds",
             "Median latency of recent small writes; 0 if there were too few.",
             status.getStoreWriteLatencyUs() / 1e6));
+  }
+
+  /** Prometheus measures time in seconds. */
+  private static MetricSnapshot convertCounter(String name, long value) {
+    String metricName = MILLISECONDS_SUFFIX.matcher(name).replaceFirst("_seconds");
+    return createCounter(
+        metricName,
+        "Total " + metricName.replace('_', ' ') + ".",
+        metricName.equals(name) ? (double) value : value / 1e3);
   }
 
   private static MetricSnapshot createCounter(String name, String help, double value) {
