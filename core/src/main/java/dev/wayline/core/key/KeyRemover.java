@@ -87,7 +87,7 @@ record KeyRemover(
             clockMillis - RequestRecords.RETENTION_MILLIS,
             call.getCommand().getExpireKey().getRecordCutoffMs());
     Reply.Builder reply = Reply.newBuilder();
-    if (root.getId().isSingleKey() && !root.getEffects().tryShrinkRoot(recordCutoffMillis)) {
+    if (!root.getEffects().tryShrinkRoot(recordCutoffMillis)) {
       reply.getExpiryHintBuilder().setExpiredRootClockMs(clockMillis);
     }
     root.getEffects().confirmReply(call, reply.build());

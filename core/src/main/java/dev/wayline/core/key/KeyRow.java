@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.index.NameRows;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyFloor;
 import dev.wayline.core.proto.KeyState;
@@ -50,6 +52,12 @@ public final class KeyRow {
 
   public static RowKey toRowKey(Digest digest) {
     return RowKind.KEY.toKey().withDigest(digest);
+  }
+
+  /** A key's own root knows the digest, and can get a command without the name. */
+  public static RowKey toRowKey(RootView root, String name) {
+    RootId id = root.getId();
+    return toRowKey(id.isSingleKey() ? new Digest(id.high(), id.low()) : Digests.hashText(name));
   }
 
   /** Returns a key that the table is known not to have. It may have expired. */

@@ -84,7 +84,11 @@ final class RootMachines implements MachineFactory {
 
     CombinedMachine(Root root) {
       this.root = root;
-      keys = new TaskKeys(root, keyWriter, this::applyLocalResult);
+      keys = new TaskKeys(root, keyWriter, this::trySendInCommit);
+      if (!root.getId().isSingleKey()) {
+        // The previous owner may have left leases that nobody has claimed.
+        keys.onOwnersChanged(_ -> true);
+      }
       keyMetadata =
           switch (root.getId().kind()) {
             case CATALOG -> new PolicyMachine(root);
@@ -182,8 +186,9 @@ final class RootMachines implements MachineFactory {
       return new KeyClient(root, sender, keys, nameLog);
     }
 
-    private void applyLocalResult(Command.ApplyTaskResult taskResult) {
-      ((SharedRootMachine) queues).partitions.applyResult(taskResult);
+    private boolean trySendInCommit(Command.ApplyTaskResult taskResult) {
+      return queues instanceof SharedRootMachine shared
+          && shared.partitions.trySendResult(taskResult);
     }
   }
 }

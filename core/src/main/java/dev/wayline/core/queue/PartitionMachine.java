@@ -2,26 +2,18 @@ package dev.wayline.core.queue;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Longs;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.group.GroupCountsTable;
-import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.MessageFilter;
-import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.NewBatch;
-import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.admin.CancelCleaner;
-import dev.wayline.core.queue.admin.ListingRules;
-import dev.wayline.core.queue.admin.MessageEditor;
-import dev.wayline.core.queue.admin.PartitionListing;
+import dev.wayline.core.queue.admin.PartitionAdministration;
 import dev.wayline.core.queue.admin.QueueReopener;
 import dev.wayline.core.queue.delivery.ConsumerQueue;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
@@ -36,52 +28,44 @@ import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.MessageMover;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.queue.scaling.Coordinator;
-import dev.wayline.core.queue.scaling.HeldPollCounts;
 import dev.wayline.core.queue.scaling.QueueSizer;
-import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.queue.storage.PurgeCleaner;
 import dev.wayline.core.queue.storage.SharedScan;
 import dev.wayline.core.queue.storage.SubqueueCursor;
-import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
-import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
  * One partition of a queue. Messages enter through the {@link Enqueuer}, wait in the {@link
- * Backlog}, are delivered to the {@link ConsumerQueue}, and leave through {@link Settlement}.
+ * DeliveryScheduler}, are delivered to the {@link ConsumerQueue}, and leave through {@link
+ * Settlement}.
  */
 final class PartitionMachine {
 
   final Enqueuer enqueuer;
   final Settlement settlement;
+  final PartitionAdministration administration;
   final CancelCleaner cancelCleaner;
   private final RootView root;
   private final Effects effects;
-  private final Outbox outbox;
+
   private final Partition partition;
   private final ConsumerQueue consumers;
   private final SpeculativeDequeues speculations;
   private final DeliveryScheduler scheduler;
   private final LoadReporter load;
-  private final PurgeCleaner cleaner;
+
   private final MessageMover mover;
-  private final MessageEditor editor;
 
   private final QueueSizer sizer;
   private final Coordinator coordinator;
-  private final HeldPollCounts heldPolls = new HeldPollCounts();
-  private final List<CallView> listingCalls = new ArrayList<>(0);
+
   private boolean isEvicted;
 
   PartitionMachine(
@@ -95,7 +79,7 @@ final class PartitionMachine {
       Consumer<PartitionMachine> onChange) {
     this.root = root;
     this.effects = root.getEffects();
-    this.outbox = outbox;
+
     partition =
         new Partition(
             root, groupCountsTable, retained, digest, stored, () -> onChange.accept(this));
@@ -116,9 +100,10 @@ final class PartitionMachine {
             new ItemStager(root, partition),
             this::updateQueue);
     settlement = new Settlement(partition, keys, scheduler, outbox);
-    cleaner = new PurgeCleaner(partition);
+
     cancelCleaner = new CancelCleaner(partition, scheduler);
-    editor = new MessageEditor(partition, consumers, outbox, this::getMoveIndexLimit);
+    administration =
+        new PartitionAdministration(partition, consumers, outbox, this::applyPendingChanges);
     var _ = new QueueReopener(partition, scheduler, this::updateQueue);
   }
 
@@ -186,12 +171,15 @@ final class PartitionMachine {
         effects.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
-      case GET_COUNTS -> sendCounts(call);
-      case PURGE -> applyPurge(call);
-      case REDRIVE -> applyCounted(call, this::redriveDeadLetters);
-      case LIST_MESSAGES -> listMessages(call);
-      case REDRIVE_MESSAGES -> editor.editMessages(call, command.getRedriveMessages());
-      case DELETE_MESSAGES -> editor.editMessages(call, command.getDeleteMessages());
+      case GET_COUNTS,
+          PURGE,
+          REDRIVE,
+          LIST_MESSAGES,
+          REDRIVE_MESSAGES,
+          DELETE_MESSAGES,
+          REPORT_HELD_POLLS,
+          CLOSE_PARTITION ->
+          administration.applyCall(call);
       case RESERVE_GROUPS -> GroupReservations.reserveGroups(partition, call);
       case SET_QUOTA -> scheduler.limit.applyQuota(call);
       case AWAIT_LOAD -> load.awaitLoad(call);
@@ -200,11 +188,7 @@ final class PartitionMachine {
         effects.sendReply(call, Reply.getDefaultInstance());
       }
       case RECORD_REDIRECTS -> DequeueResponder.recordRedirects(root, call);
-      case REPORT_HELD_POLLS -> {
-        heldPolls.recordReport(command.getReportHeldPolls(), root.getClockMillis());
-        effects.sendReply(call, Reply.getDefaultInstance());
-      }
-      case CLOSE_PARTITION -> closeIfEmpty(call);
+
       case UPDATE_QUEUE -> {
         partition.updatePendingIndexLimit(command.getPendingIndexLimit());
         effects.confirmReply(call, partition.newReply(call).build());
@@ -223,11 +207,18 @@ final class PartitionMachine {
     }
   }
 
-  // A waiting consumer's claim shares the commit that adds the message.
+  /**
+   * Runs before each commit. A waiting consumer's claim shares the commit that adds the message.
+   */
   void prepareCommit() {
+    applyPendingChanges();
+    consumers.prepareCommit();
+  }
+
+  /** Does the work that is put off so that it covers many commands. */
+  private void applyPendingChanges() {
     enqueuer.appender.closeBatch();
     scheduler.getSubqueues().sequencer.advance();
-    consumers.prepareCommit();
   }
 
   /** Stores the changed blocked keys, and returns the partition's own entry. */
@@ -252,7 +243,7 @@ final class PartitionMachine {
       scheduler.blocked.releaseData();
       consumers.freeUnclaimedDeliveries();
     }
-    listingCalls.removeIf(call -> !call.isLive());
+    administration.forgetEndedCalls();
     scheduler.listScans(false).forEach(SharedScan::start);
     startJobs();
   }
@@ -280,8 +271,7 @@ final class PartitionMachine {
             == 0
         && consumers.isIdle()
         && enqueuer.isIdle()
-        && editor.isIdle()
-        && listingCalls.stream().noneMatch(CallView::isLive)
+        && administration.isIdle()
         && load.isIdle()
         && scheduler.listScans(true).stream().noneMatch(SharedScan::isRunning);
   }
@@ -289,55 +279,6 @@ final class PartitionMachine {
   void evict() {
     isEvicted = true;
     scheduler.getSubqueues().close();
-  }
-
-  boolean isEmpty() {
-    enqueuer.appender.closeBatch();
-    return partition.getDeliveryCount()
-            + scheduler.countStored()
-            + outbox.countMoving(getDigest().high())
-            + outbox.countOutgoing(getDigest().high())
-        == 0;
-  }
-
-  /** Counts a moving message as ready here, until its new partition has confirmed it. */
-  GetQueueResponse countForStatus() {
-    // For the next call, since this one cannot wait for reads.
-    scheduler.listScans(true).forEach(SharedScan::start);
-    GetQueueResponse counts = countMessages();
-    return counts.toBuilder()
-        .setReadyCount(counts.getReadyCount() + outbox.countMoving(getDigest().high()))
-        .build();
-  }
-
-  private GetQueueResponse countMessages() {
-    enqueuer.appender.closeBatch();
-    scheduler.getSubqueues().sequencer.advance();
-    Subqueues subqueues = scheduler.getSubqueues();
-    long readyWallMillis =
-        Longs.min(
-            subqueues.getFirstReadyWallMillis(),
-            scheduler.blocked.getFirstReadyWallMillis(),
-            partition.getFirstReadyWallMillis());
-    long delayedArrivalCount = subqueues.sequencer.getDelayedArrivalCount();
-    return GetQueueResponse.newBuilder()
-        .setQueue(getQueue().getName())
-        .setSettings(getQueue().getSettings())
-        .setPartitionCount(getQueue().getPartitionCount())
-        .setReadyCount(
-            subqueues.countReady()
-                + scheduler.countWaitingForKeys()
-                + partition.getDeliveryCount()
-                - partition.getInFlightCount()
-                - delayedArrivalCount)
-        .setBlockedCount(scheduler.countBlocked())
-        .setInFlightCount(partition.getInFlightCount())
-        .setDelayedCount(subqueues.countDelayed() + delayedArrivalCount)
-        .setDeadCount(subqueues.countDead())
-        .setOutgoingCount(outbox.countOutgoing(getDigest().high()))
-        .setConsumerCount(consumers.getWaiterCount() + heldPolls.countPolls(root.getClockMillis()))
-        .setOldestAgeMs(Math.max(0, partition.getClusterTimeMillis() - readyWallMillis))
-        .build();
   }
 
   private void requeueDelivery(Entry delivery, int delayMillis) {
@@ -364,7 +305,7 @@ final class PartitionMachine {
       clearDisabledOrder();
       scheduler.getSubqueues().sequencer.requestAdvance();
       notifyCoordinator();
-      enqueuer.appender.closeBatch();
+      applyPendingChanges();
       startJobs();
       consumers.onMessagesReady();
     }
@@ -374,159 +315,5 @@ final class PartitionMachine {
     if (partition.getIndex() == 0) {
       coordinator.onQueueChanged();
     }
-  }
-
-  private void sendCounts(CallView call) {
-    if (call.getCommand().getGetCounts().getIsEstimate()) {
-      SharedScan.runAll(
-          scheduler.listScans(/* includesAge= */ false),
-          () -> consumers.reportAvailableCount(call));
-    } else {
-      enqueuer.appender.closeBatch();
-      scheduler.awaitChecks(
-          () -> {
-            // The scans must count a newly sequenced task whose delay has ended already.
-            scheduler.getSubqueues().sequencer.advance();
-            SharedScan.runAll(
-                scheduler.listScans(/* includesAge= */ true), () -> confirmCounts(call));
-          });
-    }
-  }
-
-  private void confirmCounts(CallView call) {
-    GetQueueResponse counts = countMessages();
-    effects.confirmReply(
-        call,
-        Reply.newBuilder()
-            .setCounts(counts)
-            .setReadyMoves(partition.getState().getReadyMoves())
-            .setDelayedMoves(partition.getState().getDelayedMoves())
-            .setOutcome(
-                Outcome.newBuilder()
-                    .setPartitionIndexLimit(
-                        Math.max(
-                            getQueue().getPartitionIndexLimit(),
-                            isMovingMessages() ? getMoveIndexLimit() : 0)))
-            .build());
-  }
-
-  private void listMessages(CallView call) {
-    enqueuer.appender.closeBatch();
-    listingCalls.add(call);
-    BooleanSupplier isSequenced = scheduler.getSubqueues().sequencer.createBarrier();
-    MessageFilter.State state = call.getCommand().getListMessages().getFilter().getState();
-    scheduler.awaitChecks(
-        () -> {
-          if (isSequenced.getAsBoolean()
-              || state == MessageFilter.State.IN_FLIGHT
-              || state == MessageFilter.State.DEAD) {
-            new PartitionListing(partition, scheduler, call, page -> sendPage(call, page)).start();
-          } else {
-            // The sequencer would move tasks to rows that the scan has passed.
-            effects.sendFailure(
-                call, FailureCode.UNAVAILABLE, "must wait until its tasks are ordered by key");
-          }
-        });
-  }
-
-  /** A listing may pass this partition only once the messages that have left it have arrived. */
-  private void sendPage(CallView call, MessagePage.Builder page) {
-    Command.ListMessages request = call.getCommand().getListMessages();
-    boolean needsArrivals =
-        isMovingMessages() && ListingRules.mayMove(request.getFilter().getState());
-    page.setHasMoves(getMoveIndexLimit() > 0)
-        .setEstimatedCount(Math.max(page.getEstimatedCount(), needsArrivals ? 1 : 0));
-    Runnable send =
-        () -> effects.confirmReply(call, Reply.newBuilder().setMessagePage(page).build());
-    if (needsArrivals && request.getMaxCount() > 0 && !page.hasNext()) {
-      outbox.awaitMoves(getDigest().high(), call::isLive, send);
-    } else {
-      send.run();
-    }
-  }
-
-  private void closeIfEmpty(CallView call) {
-    if (!isEmpty()
-        || cleaner.isRunning()
-        || scheduler.getSubqueues().sequencer.hasWork()
-        || !partition.groups.isReported()) {
-      effects.sendFailure(
-          call, FailureCode.UNAVAILABLE, "must wait until the partition has drained");
-      return;
-    }
-    root.getCounters().incrementCounter(Counter.PARTITION_CLOSES);
-    partition
-        .editState()
-        .setClosedVersion(
-            Math.max(
-                partition.getState().getClosedVersion(),
-                call.getCommand().getQueue().getVersion()));
-
-    effects.confirmReply(call, Reply.getDefaultInstance());
-  }
-
-  private boolean isMovingMessages() {
-    return outbox.countMoving(getDigest().high()) > 0;
-  }
-
-  /** Returns a number above the index of every partition to which messages have moved from here. */
-  private int getMoveIndexLimit() {
-    return Math.max(
-        partition.getState().getReadyMoves().getSentCount(),
-        partition.getState().getDelayedMoves().getSentCount());
-  }
-
-  /**
-   * Messages that have left for another partition escape this purge. So it answers only when they
-   * have arrived, and its {@code partition_index_limit} makes the caller purge their partitions
-   * once more.
-   */
-  private void applyPurge(CallView call) {
-    enqueuer.appender.closeBatch();
-    Outcome outcome =
-        root.getDeduplicator()
-            .applyOnce(
-                call,
-                () ->
-                    Outcome.newBuilder()
-                        .setMessageCount(purgeMessages())
-                        .setPartitionIndexLimit(getMoveIndexLimit())
-                        .build());
-    if (outcome != null) {
-      effects.requestCommit();
-      outbox.awaitMoves(
-          getDigest().high(),
-          call::isLive,
-          () -> effects.confirmReply(call, Outcomes.createReply(outcome)));
-    }
-  }
-
-  private void applyCounted(CallView call, LongSupplier rule) {
-    enqueuer.appender.closeBatch();
-    Outcome outcome =
-        root.getDeduplicator()
-            .applyOnce(call, () -> Outcome.newBuilder().setMessageCount(rule.getAsLong()).build());
-    if (outcome != null) {
-      effects.confirmReply(call, Outcomes.createReply(outcome));
-    }
-  }
-
-  private long redriveDeadLetters() {
-    partition.groups.clearDeadCounts();
-    return scheduler.getSubqueues().redriveDeadLetters();
-  }
-
-  private long purgeMessages() {
-    consumers.claimer.releaseRetainedLeases();
-    long count = scheduler.clearSubqueues();
-    for (Entry message : partition.listDeliveries()) {
-      if (scheduler.tryRemoveDelivery(message)) {
-        count += MessageRules.countMessages(message);
-      }
-    }
-    scheduler.locks.releaseAllLocks();
-    partition.groups.countPurge(partition.listDeliveries());
-    cleaner.startIfNeeded();
-    return count;
   }
 }

@@ -10,6 +10,7 @@ import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.RootId;
@@ -23,6 +24,7 @@ import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.FanOutLimit;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.RowKey;
@@ -128,13 +130,20 @@ public final class Partitions implements StateMachine {
     return outbox.countOutgoing(sourceHash) > 0;
   }
 
-  /** Applies the result of a task whose key is in this root. */
-  public void applyResult(Command.ApplyTaskResult taskResult) {
-    PartitionMachine machine = machines.get(getDigest(taskResult.getResult().getTask()));
-    // A partition with a delivery is never evicted.
-    if (machine != null) {
-      machine.settlement.applyResult(taskResult);
+  /** Has the next commit apply the result of a key of this root, if its task is here too. */
+  public boolean trySendResult(Command.ApplyTaskResult taskResult) {
+    TaskId task = taskResult.getResult().getTask();
+    if (!root.getTopology().getPartitionRoot(task.getPartition()).equals(root.getId())
+        || !FanOutLimit.tryAdmitFollowUps(root, taskResult.getFollowUps())) {
+      return false;
     }
+    root.getCounters().incrementCounter(Counter.SAME_ROOT_TASKS);
+    // A partition with a delivery is never evicted.
+    PartitionMachine machine = machines.get(getDigest(task));
+    if (machine != null) {
+      root.getEffects().sendLocalMessage(() -> machine.settlement.applyResult(taskResult));
+    }
+    return true;
   }
 
   @Override
@@ -176,8 +185,8 @@ public final class Partitions implements StateMachine {
   @Override
   public void addStatus(ServerStatus.Builder status) {
     machines.values().stream()
-        .filter(machine -> !machine.isEmpty())
-        .forEach(machine -> status.addQueues(machine.countForStatus()));
+        .filter(machine -> !machine.administration.isEmpty())
+        .forEach(machine -> status.addQueues(machine.administration.countForStatus()));
   }
 
   static RowKey toRowKey(Digest queue) {
@@ -253,7 +262,8 @@ public final class Partitions implements StateMachine {
     for (PartitionMachine machine : List.copyOf(machines.values())) {
       if (root.getId().kind() == RootRef.Kind.SHARD
           && machine.isEvictable()
-          && (machine.isEmpty() || root.getStorage().stateMemory().isUnderPressure())) {
+          && (machine.administration.isEmpty()
+              || root.getStorage().stateMemory().isUnderPressure())) {
         evictMachine(machine);
       } else {
         machine.runMaintenance();

@@ -147,13 +147,13 @@ public final class Effects {
   /** As {@link #sendCommand}, for a command that waits. Closing the root ends its wait. */
   public Cancellable startPoll(
       RootId destination, Command.Builder command, Consumer<Reply> callback) {
-    Cancellable[] poll = {Cancellable.NONE};
-    scope.deferAction(
-        () ->
-            poll[0] =
-                scope.startPoll(
-                    onReply -> sender.sendCommand(destination, command, onReply), callback));
-    return () -> scope.deferAction(() -> poll[0].cancel());
+    return scope.startPoll(
+        onReply -> {
+          Cancellable[] wait = {Cancellable.NONE};
+          scope.deferAction(() -> wait[0] = sender.sendCommand(destination, command, onReply));
+          return () -> scope.deferAction(() -> wait[0].cancel());
+        },
+        callback);
   }
 
   /** Has another entity of this root apply a message, before the next commit is built. */
@@ -176,9 +176,9 @@ public final class Effects {
     root.expectRelease(key);
   }
 
-  /** See {@link Compactor#tryShrinkRoot}. */
+  /** See {@link Compactor#tryShrinkRoot}. A root that keys share has nothing to shrink. */
   public boolean tryShrinkRoot(long recordCutoffMillis) {
-    return root.getCompactor().tryShrinkRoot(recordCutoffMillis);
+    return !root.getId().isSingleKey() || root.getCompactor().tryShrinkRoot(recordCutoffMillis);
   }
 
   public void startFlush() {

@@ -104,7 +104,7 @@ final class ClaimVerifier {
     }
   }
 
-  RootId getPartitionRoot(KeyState key) {
-    return RootId.forPartition(root.getFormat(), key.getLease().getTask().getPartition());
+  private RootId getPartitionRoot(KeyState key) {
+    return root.getTopology().getPartitionRoot(key.getLease().getTask().getPartition());
   }
 }

@@ -11,10 +11,8 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
-import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.TaskId;
@@ -148,24 +146,6 @@ public final class KeyClient {
         sender.getKeyRoot(name),
         command.setKey(name),
         reply -> callback.accept(new KeyReply(reply, sentMillis + reply.getValidForMs(), null)));
-  }
-
-  /** Waits up to {@code waitMillis} for the turn of {@code partition} on the key {@code name}. */
-  public Cancellable awaitRelease(
-      String name,
-      PartitionRef partition,
-      int waitMillis,
-      long ageMillis,
-      Consumer<Reply> callback) {
-    Command.Builder command =
-        Command.newBuilder()
-            .setKey(name)
-            .setAwaitRelease(partition)
-            .setWaitMs(waitMillis)
-            .setWatchAgeMs(ageMillis);
-    return root.getScope()
-        .startPoll(
-            onReply -> sender.sendCommand(sender.getKeyRoot(name), command, onReply), callback);
   }
 
   private void acquireRemoteKey(

@@ -8,8 +8,6 @@ import dev.wayline.core.key.KeyReplies;
 import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.key.KeyRules;
 import dev.wayline.core.key.KeyWriter;
-import dev.wayline.core.objectstore.Digests;
-import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
@@ -24,7 +22,6 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.TaskRules.KeyAnswer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,29 +44,25 @@ public final class TaskKeys implements KeyMachine.TaskLeaseListener {
   private @Nullable Cancellable probeCommit;
   private long probeCommitDeadlineMillis;
 
-  /** Creates keys that give the results of this root's own tasks to {@code localPartitions}. */
+  /** {@code trySendInCommit} returns whether a result's partition gets it in the key's commit. */
   public TaskKeys(
-      RootView root, KeyWriter writer, Consumer<Command.ApplyTaskResult> localPartitions) {
+      RootView root, KeyWriter writer, Predicate<Command.ApplyTaskResult> trySendInCommit) {
 
     this.root = root;
     this.effects = root.getEffects();
     this.writer = writer;
     keys = new KeyMachine(root, writer, this);
-    results = new TaskResults(root, localPartitions);
+    results = new TaskResults(root, trySendInCommit);
     verifier = new ClaimVerifier(root, this::cancelLease);
     results.resendAll();
-    if (!root.getId().isSingleKey()) {
-      verifier.verifyLeases(_ -> true);
-    }
   }
 
   public void applyCall(CallView call) {
     String name = call.getCommand().getKey();
-    RootId id = root.getId();
-    Digest digest = id.isSingleKey() ? new Digest(id.high(), id.low()) : Digests.hashText(name);
+
     KeyRow.loadRow(
         root,
-        KeyRow.toRowKey(digest),
+        KeyRow.toRowKey(root, name),
         name,
         key -> applyCall(key, call),
         effects.createFailureHandler(call));
@@ -215,8 +208,7 @@ public final class TaskKeys implements KeyMachine.TaskLeaseListener {
   private void revokeLease(KeyRow key, CallView call) {
     KeyState state = key.getState();
     if (!KeyRules.isHolder(state, call.getCommand().getRevoke(), false)
-        || !state.getLease().hasTask()
-        || verifier.getPartitionRoot(state).equals(root.getId())) {
+        || !state.getLease().hasTask()) {
       keys.applyCall(key, call);
       return;
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
@@ -17,13 +16,13 @@ import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
-import dev.wayline.core.runtime.FanOutLimit;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +36,14 @@ public final class TaskResults {
   private final RootView root;
   private final Effects effects;
 
-  private final Consumer<Command.ApplyTaskResult> localPartitions;
+  private final Predicate<Command.ApplyTaskResult> trySendInCommit;
   private int pendingCount;
 
-  TaskResults(RootView root, Consumer<Command.ApplyTaskResult> localPartitions) {
+  TaskResults(RootView root, Predicate<Command.ApplyTaskResult> trySendInCommit) {
     this.root = root;
     this.effects = root.getEffects();
 
-    this.localPartitions = localPartitions;
+    this.trySendInCommit = trySendInCommit;
   }
 
   /** The key is included because an uncommitted task's ID can be reused for another key. */
@@ -88,10 +87,7 @@ public final class TaskResults {
     Command.ApplyTaskResult taskResult =
         TaskRules.createResult(key, recordsExpiry ? TaskRules.EXPIRY_COMMAND : command);
     TaskResult result = taskResult.getResult();
-    if (getPartitionRoot(result).equals(root.getId())
-        && FanOutLimit.tryAdmitFollowUps(root, taskResult.getFollowUps())) {
-      root.getCounters().incrementCounter(Counter.SAME_ROOT_TASKS);
-      effects.sendLocalMessage(() -> localPartitions.accept(taskResult));
+    if (trySendInCommit.test(taskResult)) {
       return;
     }
     Entry existing = findResult(keyRow, result.getTask());
@@ -181,6 +177,6 @@ public final class TaskResults {
   }
 
   private RootId getPartitionRoot(TaskResult result) {
-    return RootId.forPartition(root.getFormat(), result.getTask().getPartition());
+    return root.getTopology().getPartitionRoot(result.getTask().getPartition());
   }
 }

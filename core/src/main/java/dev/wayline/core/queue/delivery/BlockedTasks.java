@@ -1,5 +1,6 @@
 package dev.wayline.core.queue.delivery;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -9,9 +10,11 @@ import dev.wayline.api.Limits;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.queue.delivery.BusyKey.State;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.KeySubqueues;
 import dev.wayline.core.queue.storage.MessageRules;
@@ -27,9 +30,7 @@ import dev.wayline.core.queue.storage.TakenMessage;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
-import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets one task of each key proceed, and keeps the key's other tasks in a subqueue of their own,
  * where they delay nobody. This only avoids useless attempts; the key's lease is what excludes.
- *
- * <p>A key with a subqueue is in one of three states. It is <em>locked</em> by one of this
- * partition's deliveries, or <em>watched</em> by a long poll on its owner, or <em>unblocked</em>.
  */
 public final class BlockedTasks {
   private static final long RETRY_MILLIS = 1000;
@@ -60,36 +58,18 @@ public final class BlockedTasks {
   private static final long MAX_CHECK_DEBT_MILLIS = MAX_PRIORITY_DELAY_MILLIS * CHECK_TIME_DIVISOR;
 
   private final Partition partition;
-  private final KeyClient keys;
   private final Subqueue.Listener listener;
   private final Consumer<SubqueueCursor> onUnreadable;
-  private final Map<String, Long> lockingSequences = new HashMap<>();
-  private final Map<String, KeySubqueues> subqueuesByKey = new HashMap<>();
-  private final Map<String, Cancellable> watches = new HashMap<>();
+  private final Map<String, BusyKey> keysByName = new HashMap<>();
 
-  /** The watched keys whose owners have not yet said whether they are held. */
-  private final Set<String> uncheckedKeys = new HashSet<>();
+  /** The {@code CHECKING} keys, which delay the lower priorities. */
+  private final PriorityQueues<BusyKey> firstChecks = new PriorityQueues<>();
 
-  /**
-   * The monotonic start times of the first checks of keys that were loaded, set aside or reserved.
-   */
-  private final PriorityQueues<String, Long> firstChecks = new PriorityQueues<>();
-
-  /** The watched keys whose last query has failed. */
-  private final Set<String> unreachableKeys = new HashSet<>();
-
-  private final PriorityQueues<String, String> unblockedKeys = new PriorityQueues<>();
-
-  /**
-   * The unblocked keys whose priority has spent its credits on them, until that task's delivery
-   * ends. They wake at the high priority, since a contended key would be held again at each later
-   * turn.
-   */
-  private final Set<String> promotedKeys = new HashSet<>();
-
-  private final Set<String> changedKeys = new LinkedHashSet<>();
+  private final PriorityQueues<BusyKey> unblockedKeys = new PriorityQueues<>();
+  private final Set<String> changedNames = new LinkedHashSet<>();
   private final OldestRowFinder oldestFinder;
   private long messageCount;
+  private int unreachableCount;
 
   /** The monotonic time up to which checks have been charged, so that overlaps count once. */
   private long checkChargeMillis = Long.MIN_VALUE;
@@ -98,12 +78,8 @@ public final class BlockedTasks {
   private long checkDebtEndMillis = Long.MIN_VALUE;
 
   BlockedTasks(
-      Partition partition,
-      KeyClient keys,
-      Subqueue.Listener listener,
-      Consumer<SubqueueCursor> onUnreadable) {
+      Partition partition, Subqueue.Listener listener, Consumer<SubqueueCursor> onUnreadable) {
     this.partition = partition;
-    this.keys = keys;
     this.listener = listener;
     this.onUnreadable = onUnreadable;
     oldestFinder = new OldestRowFinder(partition, this::getRange);
@@ -111,8 +87,9 @@ public final class BlockedTasks {
 
   /** Restores a stored subqueue, after the locks of the deliveries. */
   void loadKey(BlockedKey stored) {
-    messageCount += openSubqueue(stored.getKey(), stored).getMessageCount();
-    recordFirstCheck(stored.getKey());
+    BusyKey key = keysByName.computeIfAbsent(stored.getKey(), BusyKey::new);
+    messageCount += openSubqueues(key, stored).getMessageCount();
+    updatePriority(key);
   }
 
   public long getMessageCount() {
@@ -122,13 +99,13 @@ public final class BlockedTasks {
   /** Returns the number of tasks whose key was held at the last sight. */
   long countBlocked() {
     return messageCount
-        - unblockedKeys.listValues().stream()
-            .mapToLong(key -> getSubqueues(key).getMessageCount())
+        - unblockedKeys.listNodes().stream()
+            .mapToLong(key -> key.getSubqueues().getMessageCount())
             .sum();
   }
 
   long countUnblocked(MessagePriority priority) {
-    return unblockedKeys.countValues(priority);
+    return unblockedKeys.countNodes(priority);
   }
 
   Set<MessagePriority> getUnblockedPriorities() {
@@ -140,8 +117,8 @@ public final class BlockedTasks {
   }
 
   public long getFirstReadyWallMillis() {
-    return subqueuesByKey.values().stream()
-        .mapToLong(KeySubqueues::getFirstReadyWallMillis)
+    return listWaitingKeys().stream()
+        .mapToLong(key -> key.getSubqueues().getFirstReadyWallMillis())
         .reduce(oldestFinder.getReadyWallMillis(), Math::min);
   }
 
@@ -150,57 +127,81 @@ public final class BlockedTasks {
   }
 
   boolean isLoading() {
-    return Iterables.any(getUnblockedPriorities(), this::isLoading);
-  }
-
-  private boolean isLoading(MessagePriority priority) {
-    String key = unblockedKeys.peekFirst(priority);
-    return key != null && getSubqueues(key).selectCursor().isLoading();
+    return unblockedKeys.size() > 0 && Iterables.any(getUnblockedPriorities(), this::isLoading);
   }
 
   /** Returns whether the next task of {@code priority} is being read, and was not unreadable. */
   boolean delaysLowerPriorities(MessagePriority priority) {
-    String key = unblockedKeys.peekFirst(priority);
-    return key != null && isLoading(priority) && !getSubqueues(key).hasUnreadableBatch();
+    BusyKey key = unblockedKeys.peekFirst(priority);
+    return key != null && isLoading(priority) && !key.getSubqueues().hasUnreadableBatch();
   }
 
   boolean hasReady() {
-    return !Iterables.all(getUnblockedPriorities(), this::isLoading);
+    return unblockedKeys.size() > 0 && !Iterables.all(getUnblockedPriorities(), this::isLoading);
   }
 
   boolean hasUncheckedKeys() {
-    return !uncheckedKeys.isEmpty();
+    return firstChecks.size() > 0;
   }
 
-  public boolean isBusy(String key) {
-    return lockingSequences.containsKey(key) || subqueuesByKey.containsKey(key);
+  public boolean mayHaveReadyTasks() {
+    return unblockedKeys.size() + firstChecks.size() + unreachableCount > 0;
   }
 
-  @Nullable Long findLockingSequence(String key) {
-    return lockingSequences.get(key);
+  /**
+   * Returns whether the tasks of {@code name} may be ready, or else whether they may be blocked.
+   */
+  public boolean mayBeInState(String name, boolean isReady) {
+    return switch (requireNonNull(keysByName.get(name)).state) {
+      case CHECKING, UNREACHABLE -> true;
+      case UNBLOCKED -> isReady;
+      case FREE, LOCKED, WATCHED -> !isReady;
+    };
   }
 
-  /** Returns the highest priority in the subqueues of {@code key}, or null if it has none. */
-  @Nullable MessagePriority findTopPriority(String key) {
-    return subqueuesByKey.containsKey(key) ? getSubqueues(key).findTopPriority() : null;
+  public boolean isBusy(String name) {
+    return keysByName.containsKey(name);
   }
 
-  boolean isPromoted(String key) {
-    return promotedKeys.contains(key);
+  @Nullable Long findLockingSequence(String name) {
+    BusyKey key = keysByName.get(name);
+    return key != null && key.state == State.LOCKED ? key.lockingSequence : null;
+  }
+
+  /** Returns the highest priority in the subqueues of {@code name}, or null if it has none. */
+  @Nullable MessagePriority findTopPriority(String name) {
+    BusyKey key = keysByName.get(name);
+    return key == null || key.subqueues == null ? null : key.subqueues.findTopPriority();
+  }
+
+  boolean isPromoted(String name) {
+    BusyKey key = keysByName.get(name);
+    return key != null && key.isPromoted;
   }
 
   public void lockKey(Entry task) {
-    lockingSequences.putIfAbsent(task.getMessage().getKey(), task.getMessage().getSequence());
+    lockKey(task.getMessage().getKey(), task.getMessage().getSequence());
   }
 
-  /** Lets the next task of the key proceed, if {@code task} had the lock. */
   void unlockKey(Entry task) {
-    String key = task.getMessage().getKey();
-    if (lockingSequences.remove(key, task.getMessage().getSequence())) {
-      promotedKeys.remove(key);
-      if (subqueuesByKey.containsKey(key)) {
-        wakeKey(key);
-      }
+    unlockKey(task.getMessage().getKey(), task.getMessage().getSequence());
+  }
+
+  /** Gives the key to the task with {@code sequence}, unless another one has it. */
+  public void lockKey(String name, long sequence) {
+    BusyKey key = keysByName.computeIfAbsent(name, BusyKey::new);
+    if (key.state != State.LOCKED) {
+      setState(key, State.LOCKED);
+      key.lockingSequence = sequence;
+    }
+  }
+
+  /** Lets the next task of the key proceed, if the task with {@code sequence} had the lock. */
+  void unlockKey(String name, long sequence) {
+    BusyKey key = name.isEmpty() ? null : keysByName.get(name);
+    if (key != null && key.isLockedBy(sequence)) {
+      key.isPromoted = false;
+      setState(key, key.subqueues == null ? State.FREE : State.UNBLOCKED);
     }
   }
 
@@ -214,18 +215,18 @@ public final class BlockedTasks {
 
   /** Stores a task whose key has turned out to be held or reserved. */
   void addRefused(Entry task, boolean isReserved) {
-    String key = task.getMessage().getKey();
     addUnclaimed(task);
-    if (lockingSequences.remove(key, task.getMessage().getSequence())) {
-      startWatch(key, /* isHeld= */ !isReserved);
-      recordFirstCheck(key);
+    BusyKey key = requireNonNull(keysByName.get(task.getMessage().getKey()));
+    if (key.isLockedBy(task.getMessage().getSequence())) {
+      key.watchStartMillis = partition.root.getMonotonicMillis();
+      setState(key, isReserved ? State.CHECKING : State.WATCHED);
     }
   }
 
-  /** Stores a task of {@code key}, or a batch of them. A retry goes behind all present tasks. */
-  void addEntry(String key, Entry entry) {
+  /** Stores a task of {@code name}, or a batch of them. A retry goes behind all present tasks. */
+  void addEntry(String name, Entry entry) {
     addRow(
-        key,
+        name,
         prefix ->
             entry.getMessage().getAttempt() == 0
                 ? prefix.withLong(MessageRules.getLastSequence(entry))
@@ -235,84 +236,43 @@ public final class BlockedTasks {
         entry);
   }
 
-  private void addRow(String key, UnaryOperator<RowKey> addPosition, Entry entry) {
-    boolean isNew = !subqueuesByKey.containsKey(key);
-    KeySubqueues subqueues =
-        isNew ? openSubqueue(key, BlockedKey.getDefaultInstance()) : getSubqueues(key);
-    // A lone head overtakes nothing, and its subqueue tells the next owner its priority without a
-    // read.
-    // A head is not alone if another task has the lock, since a refusal adds that one here too.
-    long sequence = entry.getMessage().getSequence();
-    boolean isLoneHead =
-        entry.getMessage().getIsKeyHead()
-            && subqueues.getMessageCount() == 0
-            && lockingSequences.getOrDefault(key, sequence) == sequence;
-    MessagePriority priority =
-        usesPriorities() || isLoneHead
-            ? MessageTraits.getTraits(entry).getPriority()
-            : MessagePriority.NORMAL;
-    RowKey rowKey = addPosition.apply(subqueues.getPrefix(priority));
-    subqueues.addRow(priority, rowKey, entry);
-    oldestFinder.onRowAdded(rowKey, entry);
-    messageCount += MessageRules.countMessages(entry);
-    changedKeys.add(key);
-    updateUnblockedPriority(key);
-    recordFirstCheck(key);
-  }
-
-  private void recordFirstCheck(String key) {
-    if (uncheckedKeys.contains(key) && firstChecks.findPriority(key) != findTopPriority(key)) {
-      firstChecks.put(
-          getSubqueues(key).findTopPriority(), key, partition.root.getMonotonicMillis());
-    }
-  }
-
   /** Returns whether the key of a task above {@code priority} may soon turn out to be free. */
   boolean isCheckingAbove(MessagePriority priority) {
-    return Iterables.any(
-        getUncheckedPriorities(), other -> PriorityRules.isHigher(other, priority));
+    return firstChecks.size() > 0
+        && Iterables.any(
+            getUncheckedPriorities(), other -> PriorityRules.isHigher(other, priority));
   }
 
   /** Returns the priorities with a task whose key may soon turn out to be free. */
   Set<MessagePriority> getUncheckedPriorities() {
-    if (checkDebtEndMillis > partition.root.getMonotonicMillis() + MAX_CHECK_DEBT_MILLIS) {
-      // Otherwise a stream of tasks of held keys would starve the other priorities.
+    // Without the limit on the debt, a stream of tasks of held keys would starve the others.
+    if (firstChecks.size() == 0
+        || checkDebtEndMillis > partition.root.getMonotonicMillis() + MAX_CHECK_DEBT_MILLIS) {
       return Set.of();
     }
     return Sets.filter(
         firstChecks.getPriorities(),
         priority ->
-            partition.root.getMonotonicMillis() - requireNonNull(firstChecks.peekFirst(priority))
+            partition.root.getMonotonicMillis()
+                    - requireNonNull(firstChecks.peekFirst(priority)).checkStartMillis
                 < MAX_PRIORITY_DELAY_MILLIS);
   }
 
-  boolean usesPriorities() {
-    return !partition.getQueue().getSettings().getOrderedByKey();
-  }
-
-  /**
-   * Removes the next task of the first unblocked key of {@code priority}, and locks the key for it.
-   */
+  /** Removes the next task of the first unblocked key of {@code priority}, which locks the key. */
   @Nullable TakenMessage takeUnblocked(MessagePriority priority, boolean usesCredits) {
-    String key = unblockedKeys.peekFirst(priority);
+    BusyKey key = unblockedKeys.peekFirst(priority);
     if (key == null) {
       return null;
     }
-    KeySubqueues subqueues = getSubqueues(key);
-    TakenMessage task = subqueues.takeTask();
-    if (task == null) {
-      if (unblockedKeys.contains(key) && !subqueues.selectCursor().isLoading()) {
-        unblockedKeys.remove(key);
-        putUnblockedKey(key);
-      }
-      return null;
+    TakenMessage task = key.getSubqueues().takeTask();
+    if (task != null) {
+      lockKey(key.name, task.getSequence());
+      key.isPromoted |= usesCredits;
+      countRemoval(key, 1);
+    } else if (key.state == State.UNBLOCKED && !key.getSubqueues().selectCursor().isLoading()) {
+      unblockedKeys.remove(key);
+      updatePriority(key);
     }
-    unblockedKeys.remove(key);
-    lockKey(task.entry());
-    if (usesCredits) {
-      promotedKeys.add(key);
-    }
-    onRemoved(key, 1);
     return task;
   }
 
@@ -321,32 +281,18 @@ public final class BlockedTasks {
     return messageCount == 0 ? List.of() : List.of(getRange());
   }
 
-  private RowRange getRange() {
-    RowKey prefix = partition.getSubqueuePrefix().withByte(SubqueueKind.BLOCKED.code);
-    return new RowRange(prefix, messageCount == 0 ? prefix : prefix.getPrefixEnd());
-  }
-
   /** Returns the key in whose subqueue {@code row} is, or null if it is in another subqueue. */
   public @Nullable String findKey(Row row) {
     Entry entry = row.getEntry();
-    String key =
+    String name =
         entry.hasEnqueuedBatch()
             ? entry.getEnqueuedBatch().getCommonKey()
             : entry.getMessage().getKey();
-    return subqueuesByKey.containsKey(key) && row.getKey().startsWith(getSubqueuePrefix(key))
-        ? key
-        : null;
+    return isBusy(name) && row.getKey().startsWith(getSubqueuePrefix(name)) ? name : null;
   }
 
-  /** Returns whether the tasks of {@code key} may be ready, or else whether they may be blocked. */
-  public boolean mayBeInState(String key, boolean isReady) {
-    return unblockedKeys.contains(key) == isReady
-        || uncheckedKeys.contains(key)
-        || unreachableKeys.contains(key);
-  }
-
-  public boolean mayHaveReadyTasks() {
-    return unblockedKeys.size() + uncheckedKeys.size() + unreachableKeys.size() > 0;
+  public RowKey getSubqueuePrefix(String name) {
+    return getPrefix().withDigest(Digests.hashText(name));
   }
 
   /** Waits until every key's owner has been asked and {@code condition} holds, or for a timeout. */
@@ -354,8 +300,114 @@ public final class BlockedTasks {
     awaitChecks(MAX_CHECK_WAIT_MILLIS, condition, action);
   }
 
+  /** Replaces {@code row}, at any position of the subqueue of {@code name}, with its remainder. */
+  void replaceRow(String name, Row row, @Nullable Entry remainder) {
+    BusyKey key = requireNonNull(keysByName.get(name));
+    long previousCount = key.getSubqueues().getMessageCount();
+    key.getSubqueues().replaceRow(row.getKey(), row.getEntry(), remainder);
+    countRemoval(key, previousCount - key.getSubqueues().getMessageCount());
+    listener.onMessagesReady();
+  }
+
+  public void releaseData() {
+    listWaitingKeys().forEach(key -> key.getSubqueues().releaseData());
+  }
+
+  /** Forgets the subqueues, whose rows a purge has made unreachable. */
+  void clearSubqueues() {
+    listWaitingKeys().forEach(this::closeSubqueues);
+    messageCount = 0;
+  }
+
+  public void saveChanges() {
+    for (String name : changedNames) {
+      RowKey rowKey =
+          partition.getRowPrefix(RowKind.BLOCKED_KEY).withDigest(Digests.hashText(name));
+      BusyKey key = keysByName.get(name);
+      if (key == null || key.subqueues == null) {
+        partition.table.removeResident(rowKey);
+      } else {
+        partition.table.putResident(
+            rowKey,
+            Entry.newBuilder().setBlockedKey(key.subqueues.toStored().setKey(name)).build());
+      }
+    }
+    changedNames.clear();
+  }
+
+  /** The only place in which a key changes its state. Each state has its queue or its poll. */
+  private void setState(BusyKey key, State next) {
+    checkState(key.state.mayPrecede(next), "a key cannot change from %s to %s", key.state, next);
+    unreachableCount +=
+        (next == State.UNREACHABLE ? 1 : 0) - (key.state == State.UNREACHABLE ? 1 : 0);
+    // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
+    if (key.state != next) {
+      (key.state == State.CHECKING ? firstChecks : unblockedKeys).remove(key);
+    }
+    key.state = next;
+    key.watch.cancel();
+    key.watch = Cancellable.NONE;
+    updatePriority(key);
+    switch (next) {
+      case FREE -> keysByName.remove(key.name);
+      case LOCKED -> {}
+      case CHECKING, UNREACHABLE -> watchKey(key, 0);
+      case WATCHED -> watchKey(key, Limits.MAX_WAIT_MILLIS);
+      case UNBLOCKED -> listener.onMessagesReady();
+    }
+  }
+
+  private void updatePriority(BusyKey key) {
+    if (key.state == State.UNBLOCKED) {
+      unblockedKeys.put(
+          key.isPromoted ? MessagePriority.HIGH : key.getSubqueues().findTopPriority(), key);
+    } else if (key.state == State.CHECKING
+        && key.queuedPriority != key.getSubqueues().findTopPriority()) {
+      firstChecks.put(key.getSubqueues().findTopPriority(), key);
+      key.checkStartMillis = partition.root.getMonotonicMillis();
+    }
+  }
+
+  private void watchKey(BusyKey key, int waitMillis) {
+    key.watch =
+        partition.effects.startPoll(
+            partition.root.getTopology().getKeyRoot(key.name),
+            Command.newBuilder()
+                .setKey(key.name)
+                .setAwaitRelease(partition.getReference())
+                .setWaitMs(waitMillis)
+                .setWatchAgeMs(partition.root.getMonotonicMillis() - key.watchStartMillis),
+            reply -> {
+              if (reply.hasFailure()) {
+                key.watch =
+                    partition.effects.scheduleTask(RETRY_MILLIS, () -> endWatch(key, reply));
+              } else {
+                endWatch(key, reply);
+              }
+            });
+  }
+
+  private void endWatch(BusyKey key, Reply reply) {
+    if (key.state == State.CHECKING) {
+      long nowMillis = partition.root.getMonotonicMillis();
+      long durationMillis = nowMillis - Math.max(key.checkStartMillis, checkChargeMillis);
+      checkChargeMillis = nowMillis;
+      checkDebtEndMillis =
+          Math.min(
+              Math.max(checkDebtEndMillis, nowMillis) + durationMillis * CHECK_TIME_DIVISOR,
+              nowMillis + MAX_CHECK_DEBT_MILLIS + MAX_PRIORITY_DELAY_MILLIS);
+    }
+    if (Failures.isRetryable(reply.getFailure().getCode())) {
+      setState(key, State.UNREACHABLE);
+    } else if (reply.getLease().getHeld()) {
+      setState(key, State.WATCHED);
+    } else {
+      setState(key, reply.getIsReserved() ? State.CHECKING : State.UNBLOCKED);
+    }
+  }
+
   private void awaitChecks(long remainingMillis, BooleanSupplier condition, Runnable action) {
-    if ((uncheckedKeys.isEmpty() && condition.getAsBoolean()) || remainingMillis <= 0) {
+    if ((!hasUncheckedKeys() && condition.getAsBoolean()) || remainingMillis <= 0) {
       action.run();
     } else {
       partition.effects.scheduleTask(
@@ -364,180 +416,86 @@ public final class BlockedTasks {
     }
   }
 
-  /**
-   * Replaces {@code row}, at any position of the subqueue of {@code key}, with what remains of it.
-   */
-  void replaceRow(String key, Row row, @Nullable Entry remainder) {
-    KeySubqueues subqueues = getSubqueues(key);
-    long previousCount = subqueues.getMessageCount();
-    subqueues.replaceRow(row.getKey(), row.getEntry(), remainder);
-    onRemoved(key, previousCount - subqueues.getMessageCount());
-    listener.onMessagesReady();
-  }
-
-  public void releaseData() {
-    subqueuesByKey.values().forEach(KeySubqueues::releaseData);
-  }
-
-  /** Forgets the subqueues, whose rows a purge has made unreachable. */
-  void clearSubqueues() {
-    List.copyOf(subqueuesByKey.keySet()).forEach(this::closeSubqueue);
-    messageCount = 0;
-  }
-
-  public void saveChanges() {
-    for (String key : changedKeys) {
-      RowKey rowKey = partition.getRowPrefix(RowKind.BLOCKED_KEY).withDigest(Digests.hashText(key));
-      KeySubqueues subqueues = subqueuesByKey.get(key);
-      if (subqueues == null) {
-        partition.table.removeResident(rowKey);
-      } else {
-        partition.table.putResident(
-            rowKey, Entry.newBuilder().setBlockedKey(subqueues.toStored().setKey(key)).build());
-      }
-    }
-    changedKeys.clear();
-  }
-
-  private KeySubqueues openSubqueue(String key, BlockedKey stored) {
+  private void addRow(String name, UnaryOperator<RowKey> addPosition, Entry entry) {
+    BusyKey key = keysByName.computeIfAbsent(name, BusyKey::new);
     KeySubqueues subqueues =
+        key.subqueues != null ? key.subqueues : openSubqueues(key, BlockedKey.getDefaultInstance());
+    // A lone head overtakes nothing, and its subqueue tells the next owner its priority without a
+    // read. It is not alone if another task has the lock, since a refusal adds that one here too.
+    boolean isLoneHead =
+        entry.getMessage().getIsKeyHead()
+            && subqueues.getMessageCount() == 0
+            && (key.state != State.LOCKED || key.isLockedBy(entry.getMessage().getSequence()));
+    MessagePriority priority =
+        !partition.isOrdered() || isLoneHead
+            ? MessageTraits.getTraits(entry).getPriority()
+            : MessagePriority.NORMAL;
+    RowKey rowKey = addPosition.apply(subqueues.getPrefix(priority));
+    subqueues.addRow(priority, rowKey, entry);
+    oldestFinder.onRowAdded(rowKey, entry);
+    messageCount += MessageRules.countMessages(entry);
+    changedNames.add(name);
+    updatePriority(key);
+  }
+
+  private KeySubqueues openSubqueues(BusyKey key, BlockedKey stored) {
+    key.subqueues =
         new KeySubqueues(
             partition,
             listener,
-            unreadable -> removeUnreadable(key, unreadable),
-            getSubqueuePrefix(key),
+            cursor -> removeUnreadable(key, cursor),
+            getSubqueuePrefix(key.name),
             stored);
-    subqueuesByKey.put(key, subqueues);
-    if (!lockingSequences.containsKey(key)) {
-      startWatch(key, /* isHeld= */ false);
+    if (key.state == State.FREE) {
+      key.watchStartMillis = partition.root.getMonotonicMillis();
+      setState(key, State.CHECKING);
     }
-    return subqueues;
+    return key.getSubqueues();
   }
 
-  private void removeUnreadable(String key, SubqueueCursor unreadable) {
+  private void closeSubqueues(BusyKey key) {
+    key.getSubqueues().close();
+    key.subqueues = null;
+    changedNames.add(key.name);
+    if (key.state != State.LOCKED) {
+      setState(key, State.FREE);
+    }
+  }
+
+  private void removeUnreadable(BusyKey key, SubqueueCursor unreadable) {
     long previousCount = unreadable.subqueue.getMessageCount();
     onUnreadable.accept(unreadable);
-    getSubqueues(key).closeEmptySubqueues();
-    onRemoved(key, previousCount - unreadable.subqueue.getMessageCount());
+    key.getSubqueues().closeEmptySubqueues();
+    countRemoval(key, previousCount - unreadable.subqueue.getMessageCount());
   }
 
-  private void onRemoved(String key, long count) {
+  private void countRemoval(BusyKey key, long count) {
     messageCount -= count;
-    changedKeys.add(key);
-    if (getSubqueues(key).getMessageCount() == 0) {
-      closeSubqueue(key);
-    }
-    updateUnblockedPriority(key);
-  }
-
-  private void closeSubqueue(String key) {
-    requireNonNull(subqueuesByKey.remove(key)).close();
-    cancelWatch(key);
-    firstChecks.remove(key);
-    uncheckedKeys.remove(key);
-    unreachableKeys.remove(key);
-    unblockedKeys.remove(key);
-    changedKeys.add(key);
-    if (!lockingSequences.containsKey(key)) {
-      promotedKeys.remove(key);
+    changedNames.add(key.name);
+    if (key.getSubqueues().getMessageCount() == 0) {
+      closeSubqueues(key);
+    } else if (key.state == State.UNBLOCKED) {
+      updatePriority(key);
     }
   }
 
-  private void startWatch(String key, boolean isHeld) {
-    continueWatch(key, isHeld, partition.root.getMonotonicMillis());
+  private boolean isLoading(MessagePriority priority) {
+    BusyKey key = unblockedKeys.peekFirst(priority);
+    return key != null && key.getSubqueues().selectCursor().isLoading();
   }
 
-  private void continueWatch(String key, boolean isHeld, long startMillis) {
-    if (!isHeld) {
-      uncheckedKeys.add(key);
-    }
-    watchKey(key, isHeld ? Limits.MAX_WAIT_MILLIS : 0, startMillis);
+  private List<BusyKey> listWaitingKeys() {
+    return messageCount == 0
+        ? List.of()
+        : keysByName.values().stream().filter(key -> key.subqueues != null).toList();
   }
 
-  private void watchKey(String key, int waitMillis, long startMillis) {
-    cancelWatch(key);
-    watches.put(
-        key,
-        keys.awaitRelease(
-            key,
-            partition.getReference(),
-            waitMillis,
-            partition.root.getMonotonicMillis() - startMillis,
-            // A local key replies in the middle of its own change, so the reply needs a new task.
-            reply ->
-                watches.put(
-                    key,
-                    partition.effects.scheduleTask(
-                        reply.hasFailure() ? RETRY_MILLIS : 0,
-                        () -> onWatchEnded(key, reply, startMillis)))));
+  private RowKey getPrefix() {
+    return partition.getSubqueuePrefix().withByte(SubqueueKind.BLOCKED.code);
   }
 
-  private void onWatchEnded(String key, Reply reply, long startMillis) {
-    watches.remove(key);
-    chargeFirstCheck(key);
-    // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
-    if (reply.getLease().getHeld() || !reply.getIsReserved()) {
-      firstChecks.remove(key);
-    }
-    uncheckedKeys.remove(key);
-    unreachableKeys.remove(key);
-    if (Failures.isRetryable(reply.getFailure().getCode())) {
-      unreachableKeys.add(key);
-      watchKey(key, 0, startMillis);
-    } else if (reply.getLease().getHeld() || reply.getIsReserved()) {
-      continueWatch(key, reply.getLease().getHeld(), startMillis);
-      recordFirstCheck(key);
-    } else {
-      wakeKey(key);
-    }
-  }
-
-  private void chargeFirstCheck(String key) {
-    Long startMillis = firstChecks.findValue(key);
-    if (startMillis != null) {
-      long nowMillis = partition.root.getMonotonicMillis();
-      long durationMillis = nowMillis - Math.max(startMillis, checkChargeMillis);
-      checkChargeMillis = nowMillis;
-      checkDebtEndMillis =
-          Math.min(
-              Math.max(checkDebtEndMillis, nowMillis) + durationMillis * CHECK_TIME_DIVISOR,
-              nowMillis + MAX_CHECK_DEBT_MILLIS + MAX_PRIORITY_DELAY_MILLIS);
-    }
-  }
-
-  private void cancelWatch(String key) {
-    Cancellable watch = watches.remove(key);
-    if (watch != null) {
-      watch.cancel();
-    }
-  }
-
-  private void wakeKey(String key) {
-    putUnblockedKey(key);
-    listener.onMessagesReady();
-  }
-
-  private void updateUnblockedPriority(String key) {
-    if (unblockedKeys.contains(key)) {
-      putUnblockedKey(key);
-    }
-  }
-
-  private void putUnblockedKey(String key) {
-    unblockedKeys.put(
-        promotedKeys.contains(key) ? MessagePriority.HIGH : getSubqueues(key).findTopPriority(),
-        key,
-        key);
-  }
-
-  private KeySubqueues getSubqueues(String key) {
-    return requireNonNull(subqueuesByKey.get(key));
-  }
-
-  public RowKey getSubqueuePrefix(String key) {
-    return partition
-        .getSubqueuePrefix()
-        .withByte(SubqueueKind.BLOCKED.code)
-        .withDigest(Digests.hashText(key));
+  private RowRange getRange() {
+    RowKey prefix = getPrefix();
+    return new RowRange(prefix, messageCount == 0 ? prefix : prefix.getPrefixEnd());
   }
 }

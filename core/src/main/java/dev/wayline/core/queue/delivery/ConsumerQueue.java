@@ -1,15 +1,10 @@
 package dev.wayline.core.queue.delivery;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
@@ -20,10 +15,7 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,36 +30,21 @@ public final class ConsumerQueue implements Claimer.Listener {
   /** A consumer that waits this long for the acquisition window shows a sustained overload. */
   private static final long SATURATION_MILLIS = 2000;
 
-  /** Bounds the time for which one slow key delays a search of all partitions. */
-  private static final long MAX_QUERY_WAIT_MILLIS = 1500;
-
-  /** From this age, a dequeue no longer waits to learn whether withheld tasks have free keys. */
-  private static final long MAX_KEY_CHECK_MILLIS = 3000;
-
-  /** The same for a query, of which one search can need two rounds. */
-  private static final long MAX_QUERY_KEY_CHECK_MILLIS = 1000;
-
   public final DeliveryScheduler scheduler;
   public final Claimer claimer;
   final PriorityCounts priorities;
   private final Prefetcher prefetcher;
   private final DequeueResponder responder;
-  private final MessageSearch search;
+  public final EmptyDequeues empties;
 
   private final SpeculativeDequeues speculations;
   private final Partition partition;
   private final RootView root;
   private final Effects effects;
-  private final Outbox outbox;
+
   private final Runnable onLoadChange;
 
-  /** By request hash, so that a retry takes the position of its earlier attempt. */
-  private final SequencedMap<Long, CallView> waiters = new LinkedHashMap<>();
-
-  private final List<UndecidedCall> endedWaits = new ArrayList<>();
-
-  /** The queries of a {@link MessageSearch} that wait for the claims of this partition's calls. */
-  private final List<UndecidedCall> queries = new ArrayList<>(0);
+  private final Waiters waiters = new Waiters();
 
   /** The calls that wait for the commit of their acknowledgement or completion, and no longer. */
   private final List<CallView> nextCalls = new ArrayList<>();
@@ -78,14 +55,9 @@ public final class ConsumerQueue implements Claimer.Listener {
   /** Since when consumers have waited for the acquisition window, or {@link Long#MAX_VALUE}. */
   private long throttleStartMillis = Long.MAX_VALUE;
 
-  private int returningCount;
-  private long returnEndMillis;
   private boolean isDispatchScheduled;
 
   private boolean isPaused;
-
-  /** A call that may turn out to find no message. */
-  private record UndecidedCall(CallView call, ClaimBarrier barrier) {}
 
   public ConsumerQueue(
       Partition partition,
@@ -93,18 +65,20 @@ public final class ConsumerQueue implements Claimer.Listener {
       SpeculativeDequeues speculations,
       Outbox outbox,
       Runnable onLoadChange) {
-    this.outbox = outbox;
+
     this.partition = partition;
     this.root = partition.root;
     this.effects = root.getEffects();
     this.onLoadChange = onLoadChange;
-    scheduler = new DeliveryScheduler(partition, keys, this, this::releaseRetainedLease);
+    scheduler = new DeliveryScheduler(partition, this, this::releaseRetainedLease);
     priorities = new PriorityCounts(partition, scheduler);
     this.speculations = speculations;
     claimer = new Claimer(partition, keys, scheduler, speculations, this);
     prefetcher = claimer.prefetcher;
     responder = new DequeueResponder(partition, keys);
-    search = new MessageSearch(partition);
+    empties =
+        new EmptyDequeues(
+            partition, scheduler, claimer, responder, waiters, outbox, this::pauseDispatch);
   }
 
   private void releaseRetainedLease(long sequence) {
@@ -112,66 +86,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   public boolean isIdle() {
-    return claimer.isIdle() && search.isIdle() && queries.isEmpty();
-  }
-
-  /**
-   * Answers a query of a {@link MessageSearch}. {@code blocked_count} is the part of {@code
-   * ready_count} that lacks a quota. Only the absence of messages needs a commit as its proof.
-   */
-  public void reportAvailableCount(CallView call) {
-    if (call.getCommand().getGetCounts().getCoversQueue()) {
-      search.findMessages(reply -> effects.sendReply(call, reply));
-    } else if (root.isConfirmed()) {
-      UndecidedCall query = new UndecidedCall(call, new ClaimBarrier(claimer));
-      if (!tryAnswerQuery(query)) {
-        queries.add(query);
-        pauseDispatch();
-      }
-    } else {
-      effects.afterCommit(() -> reportAvailableCount(call));
-    }
-  }
-
-  private boolean tryAnswerQuery(UndecidedCall query) {
-    CallView call = query.call;
-    long count = scheduler.countDeliverable() + claimer.countPending();
-    if (claimer.hasAbandonedMessages()) {
-      count++;
-    }
-    long availableCount = Math.max(0, count - waiters.size());
-    long overQuotaCount = scheduler.countOverQuota();
-    GetQueueResponse.Builder counts =
-        GetQueueResponse.newBuilder()
-            .setReadyCount(availableCount + overQuotaCount)
-            .setBlockedCount(overQuotaCount)
-            .setInFlightCount(partition.getInFlightCount());
-    Reply reply =
-        Reply.newBuilder()
-            .setCounts(counts)
-            .setOutcome(createEmptyOutcome(scheduler.hasWithheldMessages()))
-            .setReadyMoves(partition.getState().getReadyMoves())
-            .setDelayedMoves(partition.getState().getDelayedMoves())
-            .build();
-    long ageMillis = getAgeMillis(call);
-    boolean awaitsKeys = scheduler.isCheckingKeys() && ageMillis < MAX_QUERY_KEY_CHECK_MILLIS;
-    if (availableCount > 0) {
-      effects.sendReply(call, reply);
-    } else if (hasStalledMessages()) {
-      responder.failAsUndecided(call);
-    } else if (query.barrier.tryPass(count == 0 && !awaitsKeys)) {
-      // The search's second round must find the messages that have left. Later moves do not count:
-      // with steady traffic some partition always has one, and no dequeue could be empty.
-      outbox.awaitMoves(
-          partition.getReference().getHigh(),
-          call::isLive,
-          () -> effects.confirmReply(call, reply));
-    } else if (ageMillis > MAX_QUERY_WAIT_MILLIS) {
-      responder.failAsUndecided(call);
-    } else {
-      return false;
-    }
-    return true;
+    return claimer.isIdle() && empties.isIdle();
   }
 
   /** Returns whether consumers wait for key acquisitions to start, and not for messages. */
@@ -193,14 +108,6 @@ public final class ConsumerQueue implements Claimer.Listener {
     return scheduler.isLoading() || !root.isConfirmed()
         ? 0
         : Math.max(0, waiters.size() - nextCalls.size() - claimer.countPending());
-  }
-
-  /**
-   * Returns the number of consumers that are about to poll here again. One commit ends many polls
-   * together, after which the partition would seem to lack consumers.
-   */
-  int countReturning() {
-    return root.getClockMillis() < returnEndMillis ? returningCount : 0;
   }
 
   @Override
@@ -255,7 +162,7 @@ public final class ConsumerQueue implements Claimer.Listener {
       if (isSaturated()) {
         prefetcher.startReserving(call.getCommand().getDequeue());
       }
-      endNext(call);
+      empties.endNext(call);
     } else if (replaceEarlierAttempt(call)) {
       addWaiter(call);
     }
@@ -267,8 +174,7 @@ public final class ConsumerQueue implements Claimer.Listener {
       return;
     }
     for (int count = Math.min(transfer.getConsumerCount(), countIdle()); count > 0; count--) {
-      responder.redirectCall(
-          requireNonNull(waiters.pollLastEntry()).getValue(), transfer.getTargetPartition());
+      responder.redirectCall(waiters.removeLast(), transfer.getTargetPartition());
     }
   }
 
@@ -277,14 +183,14 @@ public final class ConsumerQueue implements Claimer.Listener {
     boolean isIdle =
         countIdle() > 0
             && !scheduler.hasReady()
-            && getFirstWaiter().isLive()
-            && !getFirstWaiter().getCommand().getDequeue().getIsNext();
-    return isIdle ? pollWaiter() : null;
+            && waiters.getFirst().isLive()
+            && !waiters.getFirst().getCommand().getDequeue().getIsNext();
+    return isIdle ? waiters.removeFirst() : null;
   }
 
   public void prepareCommit() {
 
-    nextCalls.forEach(this::addEndedWait);
+    nextCalls.forEach(empties::addEndedWait);
     nextCalls.clear();
     dispatchMessages(true);
   }
@@ -307,7 +213,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   @Override
   public void onReadFailure(Failure failure) {
     if (!waiters.isEmpty()) {
-      responder.failCall(pollWaiter(), failure);
+      responder.failCall(waiters.removeFirst(), failure);
     }
     onMessagesReady();
   }
@@ -316,7 +222,7 @@ public final class ConsumerQueue implements Claimer.Listener {
   @Override
   public void onClaimed(CallView call) {
     lastClaimMillis = root.getClockMillis();
-    CallView retry = waiters.remove(getRequestHash(call));
+    CallView retry = waiters.removeAttempt(call);
     if (retry != null) {
       responder.replyOnce(retry, Outcomes.ACCEPTED);
     }
@@ -324,7 +230,7 @@ public final class ConsumerQueue implements Claimer.Listener {
 
   @Override
   public void onNothingClaimed(CallView call) {
-    if (isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
+    if (empties.isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
       responder.failAsUndecided(call);
     } else {
       queueOrAnswerCall(call);
@@ -353,7 +259,7 @@ public final class ConsumerQueue implements Claimer.Listener {
         && !dequeue.hasAfterRequest()
         && root.isConfirmed()
         && (claimer.isThrottled() || !scheduler.hasReady())
-        && !waiters.containsKey(getRequestHash(call));
+        && waiters.findAttempt(call) == null;
   }
 
   /** A consumer that was idle before the throttling began shows only a burst. */
@@ -362,13 +268,13 @@ public final class ConsumerQueue implements Claimer.Listener {
       return false;
     }
     long nowMillis = root.getMonotonicMillis();
-    int waitMillis = getFirstWaiter().getMillisUntil(nowMillis);
+    int waitMillis = waiters.getFirst().getMillisUntil(nowMillis);
     return waitMillis > SATURATION_MILLIS && waitMillis < nowMillis - throttleStartMillis;
   }
 
   /** Returns false if {@code call} is itself the earlier attempt. */
   private boolean replaceEarlierAttempt(CallView call) {
-    CallView other = waiters.get(getRequestHash(call));
+    CallView other = waiters.findAttempt(call);
     if (other == null) {
       return true;
     }
@@ -385,32 +291,26 @@ public final class ConsumerQueue implements Claimer.Listener {
     // dequeue call. Any other goes last, so that it delays no call while an idle consumer waits.
     if (command.getDequeue().hasAfterRequest()
         || (command.getDequeue().getIsNext() && prefetcher.isReserving())) {
-      waiters.putFirst(getRequestHash(call), call);
+      waiters.addFirst(call);
     } else {
-      waiters.put(getRequestHash(call), call);
+      waiters.addLast(call);
     }
-    if (returningCount > 0 && isNamedLongPoll(call)) {
-      returningCount--;
-    }
+    empties.recordArrival(call);
     effects.checkFreshness(call);
     Runnable endWait =
         () -> {
-          addEndedWait(call);
+          empties.addEndedWait(call);
           onMessagesReady();
         };
     if (command.getDequeue().hasAfterRequest()) {
       nextCalls.add(call);
       partition.markChanged();
     } else if (command.getDequeue().getIsNext()) {
-      addEndedWait(call);
+      empties.addEndedWait(call);
     } else {
       effects.awaitWaitEnd(call, endWait);
     }
     onMessagesReady();
-  }
-
-  private void addEndedWait(CallView call) {
-    endedWaits.add(new UndecidedCall(call, new ClaimBarrier(claimer)));
   }
 
   private void requestDispatch() {
@@ -433,171 +333,22 @@ public final class ConsumerQueue implements Claimer.Listener {
     if (waiters.isEmpty()) {
       prefetcher.prefetchTasks();
     }
-    boolean isLoading = isLoading();
-    endedWaits.removeIf(ended -> tryEndWait(ended.call, ended.barrier));
-    queries.removeIf(this::tryAnswerQuery);
-    if (!queries.isEmpty()) {
-      pauseDispatch();
-    }
+    boolean isLoading = scheduler.isLoading() || claimer.countPending() > 0;
+    empties.decideCalls();
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
-      redirectBySelector(pollWaiter());
+      responder.redirectBySelector(waiters.removeFirst());
     }
-  }
-
-  private boolean isLoading() {
-    return scheduler.isLoading() || claimer.countPending() > 0;
-  }
-
-  /** Returns whether a message is ready here, or may soon turn out to be. */
-  private boolean mayDeliver() {
-    return mayHaveReadyMessages() || scheduler.isCheckingKeys();
-  }
-
-  /** As {@link #mayDeliver}, but it ignores the withheld tasks once they have delayed the call. */
-  private boolean mayDeliverTo(CallView call) {
-    return mayHaveReadyMessages()
-        || (scheduler.isCheckingKeys()
-            && getAgeMillis(call) < MAX_KEY_CHECK_MILLIS
-            && !isNearDeadline(call));
-  }
-
-  private boolean mayHaveReadyMessages() {
-    return scheduler.isReading() || claimer.countPending() > 0 || scheduler.hasReady();
-  }
-
-  /** Returns whether ready messages cannot be delivered now. Other partitions may have some. */
-  private boolean hasStalledMessages() {
-    return scheduler.hasStalledMessages() || claimer.hasUnavailableMessages();
-  }
-
-  /** The consumer of a cancelled wait may be gone, so the call must take no further message. */
-  private boolean tryEndCancelledWait(CallView call) {
-    if (call.isWaitCancelled()) {
-      waiters.remove(getRequestHash(call));
-      responder.replyOnce(call, Outcomes.ACCEPTED);
-    }
-    return call.isWaitCancelled();
-  }
-
-  private boolean tryEndWait(CallView call, ClaimBarrier barrier) {
-    if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
-      return true;
-    }
-    if (call.getCommand().getDequeue().getIsNext()) {
-      waiters.remove(getRequestHash(call));
-      endNext(call);
-      return true;
-    }
-    boolean isOnlyPartition = partition.getSearchIndexLimit() <= 1;
-    boolean mayHaveMessages =
-        mayDeliverTo(call)
-            || claimer.hasAbandonedMessages()
-            || claimer.isAcquiringFor(call)
-            // Otherwise the search covers the messages that have left.
-            || (isOnlyPartition && outbox.countMoving(partition.getReference().getHigh()) > 0);
-    if (!mayHaveMessages && partition.isRetired()) {
-      // It may be outside the index limit, whose size then says nothing about the other partitions.
-      waiters.remove(getRequestHash(call));
-      redirectBySelector(call);
-    } else if (isOnlyPartition
-        ? barrier.tryPass(!mayHaveMessages && !hasStalledMessages())
-        : !mayHaveMessages && search.hasFoundNothingFor(call)) {
-      waiters.remove(getRequestHash(call));
-      replyEmpty(
-          call,
-          isOnlyPartition ? scheduler.hasWithheldMessages() : search.hasFoundWithheldMessages());
-    } else if (isNearDeadline(call)) {
-      waiters.remove(getRequestHash(call));
-      responder.failAsUndecided(call);
-    } else if (mayHaveMessages || isOnlyPartition) {
-      pauseDispatch();
-      return false;
-    } else {
-      search.findMessages(reply -> finishSearch(call, reply));
-    }
-    return true;
-  }
-
-  private static Outcome createEmptyOutcome(boolean hasWithheldMessages) {
-    return Outcome.newBuilder().setHasWithheldMessages(hasWithheldMessages).build();
-  }
-
-  private void replyEmpty(CallView call, boolean hasWithheldMessages) {
-    responder.replyOnce(call, createEmptyOutcome(hasWithheldMessages));
-    if (isNamedLongPoll(call)) {
-      returningCount = countReturning() + 1;
-      returnEndMillis = Long.MAX_VALUE;
-      effects.afterCommit(
-          () -> returnEndMillis = root.getClockMillis() + LoadReporter.RETURN_MILLIS);
-    }
-  }
-
-  private static boolean isNamedLongPoll(CallView call) {
-    return call.getCommand().getWaitMs() > LoadReporter.RETURN_MILLIS
-        && !call.getCommand().getDequeue().getFollowsRedirects();
-  }
-
-  private void endNext(CallView call) {
-    if (mayDeliver() || partition.getQueue().getPartitionCount() <= 1) {
-      responder.replyOnce(call, Outcomes.ACCEPTED);
-    } else {
-      redirectBySelector(call);
-    }
-  }
-
-  private void redirectBySelector(CallView call) {
-    int selector = call.getCommand().getDequeue().getSelector();
-    responder.redirectCall(
-        call,
-        partition.getRoutes().selectIndex(partition.getQueue().getPartitionCount(), selector, ""));
-  }
-
-  private void finishSearch(CallView call, Reply result) {
-    if (!call.equals(waiters.get(getRequestHash(call))) || tryEndCancelledWait(call)) {
-      return;
-    }
-    int[] indexes =
-        IntStream.range(0, result.getAvailableCountsCount())
-            .filter(index -> index != partition.getIndex() && result.getAvailableCounts(index) > 0)
-            .toArray();
-    // Messages can have moved here from a partition that then reported none. A result with only
-    // this partition's messages proves nothing: it omits the failures of the others.
-    if (result.getFailure().getCode() == FailureCode.UNAVAILABLE
-        || mayDeliverTo(call)
-        || (indexes.length == 0 && MessageSearch.hasMessages(result))) {
-      addEndedWait(call);
-      pauseDispatch();
-      return;
-    }
-    waiters.remove(getRequestHash(call));
-    if (result.hasFailure()) {
-      effects.sendFailure(call, result.getFailure());
-    } else if (indexes.length == 0) {
-      replyEmpty(call, result.getOutcome().getHasWithheldMessages());
-    } else {
-      responder.redirectCall(call, indexes[root.getRandom().nextInt(indexes.length)]);
-    }
-  }
-
-  /** More tasks may be blocked than one call can pass before its deadline. */
-  private boolean isNearDeadline(CallView call) {
-    Command command = call.getCommand();
-    return getAgeMillis(call) > (command.getWaitMs() + command.getTimeoutMs()) / 2;
-  }
-
-  private int getAgeMillis(CallView call) {
-    return call.getMillisUntil(root.getMonotonicMillis());
   }
 
   private void serveWaiters() {
     prefetcher.refillReserve();
     while (!waiters.isEmpty()) {
-      CallView call = getFirstWaiter();
+      CallView call = waiters.getFirst();
       if (!call.isLive()) {
-        pollWaiter();
+        waiters.removeFirst();
         continue;
       }
-      if (tryEndCancelledWait(call)) {
+      if (empties.tryEndCancelledWait(call)) {
         continue;
       }
       boolean hasReady = scheduler.hasReady();
@@ -605,7 +356,7 @@ public final class ConsumerQueue implements Claimer.Listener {
       boolean lacksMemory = hasReady && hasReplySpace && lacksMemory();
       if ((hasReady && !hasReplySpace) || (lacksMemory && !mayDeliverToFreeMemory())) {
         root.getCounters().incrementCounter(Counter.MEMORY_REFUSALS);
-        responder.refuseCall(pollWaiter(), "the server's memory limit for deliveries");
+        responder.refuseCall(waiters.removeFirst(), "the server's memory limit for deliveries");
         continue;
       }
       if (claimer.isThrottled()
@@ -623,7 +374,7 @@ public final class ConsumerQueue implements Claimer.Listener {
         }
         break;
       }
-      claimer.startDelivery(pollWaiter(), messages).run();
+      claimer.startDelivery(waiters.removeFirst(), messages).run();
     }
     prefetcher.stopReserving();
     if (waiters.isEmpty() || !scheduler.isLoading()) {
@@ -668,17 +419,5 @@ public final class ConsumerQueue implements Claimer.Listener {
         && !root.getStateMemory().isWithinShare(partition.getRoutes().digest().high())) {
       scheduler.requeueReturnedMessages();
     }
-  }
-
-  private CallView getFirstWaiter() {
-    return requireNonNull(waiters.firstEntry()).getValue();
-  }
-
-  private CallView pollWaiter() {
-    return requireNonNull(waiters.pollFirstEntry()).getValue();
-  }
-
-  private static long getRequestHash(CallView call) {
-    return call.getCommand().getRequest().getHigh();
   }
 }

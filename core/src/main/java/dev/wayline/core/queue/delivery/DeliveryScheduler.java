@@ -22,7 +22,6 @@ import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.queue.storage.TakenMessage;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKind;
-import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -53,7 +52,7 @@ public final class DeliveryScheduler {
   private final Subqueue.Listener listener;
 
   /** By sequence, the deliveries that were prefetched or not claimed. They lead their priority. */
-  private final PriorityQueues<Long, TakenMessage> returnedMessages = new PriorityQueues<>();
+  private final ReturnedMessages returnedMessages = new ReturnedMessages();
 
   /** Ends the retained lease of the task with a sequence number, if it has one. */
   private final LongConsumer releaseLease;
@@ -67,14 +66,12 @@ public final class DeliveryScheduler {
   private int lookAheadCount;
   private boolean isAwaitingFlush;
 
-  DeliveryScheduler(
-      Partition partition, KeyClient keys, Subqueue.Listener listener, LongConsumer releaseLease) {
+  DeliveryScheduler(Partition partition, Subqueue.Listener listener, LongConsumer releaseLease) {
     this.releaseLease = releaseLease;
     this.partition = partition;
     this.listener = listener;
     subqueues = new Subqueues(partition, listener);
-    blocked =
-        new BlockedTasks(partition, keys, listener, cursor -> subqueues.postponeUnreadable(cursor));
+    blocked = new BlockedTasks(partition, listener, cursor -> subqueues.postponeUnreadable(cursor));
     locks =
         new KeyLocks(
             partition.table,
@@ -152,7 +149,7 @@ public final class DeliveryScheduler {
     boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
     addReturned(keepsBody ? message : message.withContent(message.entry(), null));
     String key = message.getKey();
-    resolvePriorityInversion(key, blocked.findTopPriority(key), blocked.usesPriorities());
+    resolvePriorityInversion(key, blocked.findTopPriority(key), !partition.isOrdered());
     listener.onMessagesReady();
   }
 
@@ -640,7 +637,7 @@ public final class DeliveryScheduler {
   private void blockEntry(String key, Entry entry) {
     blocked.addEntry(key, entry);
     resolvePriorityInversion(
-        key, MessageTraits.getTraits(entry).getPriority(), blocked.usesPriorities());
+        key, MessageTraits.getTraits(entry).getPriority(), !partition.isOrdered());
     partition.effects.requestCommit();
     if (!isAwaitingFlush
         && !entry.hasEnqueuedBatch()

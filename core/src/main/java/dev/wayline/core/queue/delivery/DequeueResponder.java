@@ -68,6 +68,13 @@ public final class DequeueResponder {
     replyOnce(call, Outcome.newBuilder().setRedirectPartition(targetIndex).build());
   }
 
+  void redirectBySelector(CallView call) {
+    int selector = call.getCommand().getDequeue().getSelector();
+    redirectCall(
+        call,
+        partition.getRoutes().selectIndex(partition.getQueue().getPartitionCount(), selector, ""));
+  }
+
   /** Ends a call that may have messages to take, but too little time left to take them. */
   void failAsUndecided(CallView call) {
     String message =

@@ -26,9 +26,6 @@ public final class LoadReporter {
   private static final long BUSY_CHECK_MILLIS = 200;
   private static final int BUSY_DEQUEUES_PER_SECOND = 20;
 
-  /** How long a message may wait for one of this partition's own consumers to return. */
-  static final long RETURN_MILLIS = 200;
-
   private static final long WAKE_INTERVAL_MILLIS = 1000;
 
   /** A window with this many calls, enqueues or dequeues that got a task, is a burst. */
@@ -47,7 +44,7 @@ public final class LoadReporter {
   private long workCount;
   private long taskCount;
   private long dequeueCount;
-  private long lastDequeueMillis = -RETURN_MILLIS;
+  private long lastDequeueMillis = -EmptyDequeues.RETURN_MILLIS;
   private long nextWakeMillis;
 
   private int batchSize;
@@ -212,14 +209,14 @@ public final class LoadReporter {
     long deliverableCount = consumers.scheduler.countDeliverable();
     long neededCount = Math.ceilDiv(deliverableCount, Math.max(1, batchSize));
     long expectedCount =
-        nowMillis - lastDequeueMillis < RETURN_MILLIS
-            ? rates.getDequeuesPerSecond() * RETURN_MILLIS / 1000
+        nowMillis - lastDequeueMillis < EmptyDequeues.RETURN_MILLIS
+            ? rates.getDequeuesPerSecond() * EmptyDequeues.RETURN_MILLIS / 1000
             : 0;
     if (neededCount > consumers.getWaiterCount() + expectedCount) {
       long unservedCount = deliverableCount - (long) consumers.getWaiterCount() * batchSize;
       return load.setUnservedCount(Ints.saturatedCast(unservedCount)).build();
     }
-    int idleCount = consumers.countIdle() + consumers.countReturning();
+    int idleCount = consumers.countIdle() + consumers.empties.countReturning();
     return load.setIdleConsumerCount((int) Math.max(0, idleCount - neededCount)).build();
   }
 }

@@ -1,81 +1,103 @@
 package dev.wayline.core.queue.delivery;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.wayline.core.proto.MessagePriority;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
+import dev.wayline.core.queue.storage.PriorityRules;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A first-in, first-out queue for each priority. A key is in at most one of them. */
-final class PriorityQueues<K, V> {
-  /** Has no empty queue. */
-  private final Map<MessagePriority, SequencedMap<K, V>> queues =
-      new EnumMap<>(MessagePriority.class);
+/** A first-in, first-out queue for each priority. The links are in the elements. */
+final class PriorityQueues<N extends PriorityQueues.Node<N>> {
+  /** By the priority's number. Each queue is a ring, so the last element precedes the first. */
+  private final List<@Nullable N> firstNodes =
+      new ArrayList<>(Collections.<@Nullable N>nCopies(PriorityRules.HIGHEST_FIRST.size(), null));
 
-  /** Keeps the position of a {@code key} that is already in the queue of {@code priority}. */
-  void put(MessagePriority priority, K key, V value) {
-    if (findPriority(key) != priority) {
-      remove(key);
+  private final int[] counts = new int[firstNodes.size()];
+  private final Set<MessagePriority> priorities = EnumSet.noneOf(MessagePriority.class);
+  private int size;
+
+  /** An element, which is in at most one queue of one instance. */
+  abstract static class Node<N> {
+    @Nullable N previous;
+    @Nullable N next;
+
+    /** Null outside a queue. */
+    @Nullable MessagePriority queuedPriority;
+  }
+
+  /** Keeps the position of a {@code node} that is already in the queue of {@code priority}. */
+  void put(MessagePriority priority, N node) {
+    if (node.queuedPriority == priority) {
+      return;
     }
-    queues.computeIfAbsent(priority, _ -> new LinkedHashMap<>()).put(key, value);
-  }
-
-  @Nullable V findValue(K key) {
-    SequencedMap<K, V> queue = queues.get(findPriority(key));
-    return queue == null ? null : queue.get(key);
-  }
-
-  void changePriority(K key, MessagePriority priority) {
-    V value = findValue(key);
-    if (value != null) {
-      put(priority, key, value);
+    remove(node);
+    N first = peekFirst(priority);
+    if (first == null) {
+      first = node;
+      firstNodes.set(priority.getNumber(), node);
+      priorities.add(priority);
     }
+    N last = requireNonNullElse(first.previous, node);
+    node.previous = last;
+    node.next = first;
+    last.next = node;
+    first.previous = node;
+    node.queuedPriority = priority;
+    counts[priority.getNumber()]++;
+    size++;
   }
 
-  void remove(K key) {
-    queues.values().removeIf(queue -> queue.remove(key) != null && queue.isEmpty());
+  void remove(N node) {
+    MessagePriority priority = node.queuedPriority;
+    if (priority == null) {
+      return;
+    }
+    requireNonNull(node.previous).next = node.next;
+    requireNonNull(node.next).previous = node.previous;
+    if (--counts[priority.getNumber()] == 0) {
+      firstNodes.set(priority.getNumber(), null);
+      priorities.remove(priority);
+    } else if (node.equals(peekFirst(priority))) {
+      firstNodes.set(priority.getNumber(), node.next);
+    }
+    node.previous = null;
+    node.next = null;
+    node.queuedPriority = null;
+    size--;
   }
 
-  @Nullable V peekFirst(MessagePriority priority) {
-    SequencedMap<K, V> queue = queues.get(priority);
-    return queue == null ? null : queue.sequencedValues().getFirst();
+  @Nullable N peekFirst(MessagePriority priority) {
+    return firstNodes.get(priority.getNumber());
   }
 
-  @Nullable MessagePriority findPriority(K key) {
-    for (var entry : queues.entrySet()) {
-      if (entry.getValue().containsKey(key)) {
-        return entry.getKey();
+  /** Returns a view of the priorities that have any element. */
+  Set<MessagePriority> getPriorities() {
+    return priorities;
+  }
+
+  List<N> listNodes() {
+    List<N> nodes = new ArrayList<>(size);
+    for (MessagePriority priority : priorities) {
+      N node = peekFirst(priority);
+      for (int count = countNodes(priority); count > 0; count--) {
+        nodes.add(requireNonNull(node));
+        node = node.next;
       }
     }
-    return null;
+    return nodes;
   }
 
-  boolean contains(K key) {
-    return findPriority(key) != null;
-  }
-
-  /** Returns a view of the priorities that have any value. */
-  Set<MessagePriority> getPriorities() {
-    return queues.keySet();
-  }
-
-  List<V> listValues() {
-    return queues.values().stream().flatMap(queue -> queue.values().stream()).toList();
-  }
-
-  int countValues(MessagePriority priority) {
-    SequencedMap<K, V> queue = queues.get(priority);
-    return queue == null ? 0 : queue.size();
+  int countNodes(MessagePriority priority) {
+    return counts[priority.getNumber()];
   }
 
   int size() {
-    int count = 0;
-    for (SequencedMap<K, V> queue : queues.values()) {
-      count += queue.size();
-    }
-    return count;
+    return size;
   }
 }

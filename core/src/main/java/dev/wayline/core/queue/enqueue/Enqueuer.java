@@ -260,7 +260,7 @@ public final class Enqueuer {
   public void locateBatches(
       CallView call, List<NewBatch> batches, Consumer<@Nullable List<LocatedBatch>> callback) {
 
-    if (partition.getRoutes().isPacked() || Iterables.any(batches, this::isPartOfSplit)) {
+    if (!stager.isEnabled() || Iterables.any(batches, this::isPartOfSplit)) {
       callback.accept(LocatedBatch.listInline(batches));
     } else {
       stager.stageBatches(
@@ -290,7 +290,7 @@ public final class Enqueuer {
     Command.Enqueue enqueue = call.getCommand().getEnqueue();
     NewBatch batch = enqueue.getBatches(0);
     boolean isEligible =
-        !partition.getRoutes().isPacked()
+        stager.isEnabled()
             && enqueue.getBatchesCount() == 1
             && batch.getMessageCount() == 1
             && !enqueue.getCommonKey().isEmpty()

@@ -60,6 +60,11 @@ public final class ItemStager {
     this.partition = partition;
   }
 
+  /** Returns whether the layout stores messages as items, and not in their rows. */
+  boolean isEnabled() {
+    return !partition.getRoutes().isPacked();
+  }
+
   boolean isIdle() {
     return inFlightCount == 0 && waiting.isEmpty();
   }
