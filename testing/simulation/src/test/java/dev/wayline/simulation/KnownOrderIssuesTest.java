@@ -57,7 +57,30 @@ final class KnownOrderIssuesTest {
 
     long delayedCount = script.getStatistics().getDelayedCount();
 
-    expectFailure(() -> assertThat(delayedCount).isOne());
+    assertThat(delayedCount).isOne();
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(30_000);
+    // Once it is converted, it waits behind no task of its key, and is counted once.
+    script.scheduler.runForMillis(60_000);
+    assertThat(script.getStatistics().getDelayedCount()).isOne();
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(30_000);
+  }
+
+  @Test
+  void delayedTaskBehindABacklogStillCountsAsDelayedAfterARestart() {
+    // The conversion waits for this batch.
+    String firstName = enqueueLargeRun("first");
+    restartServers();
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(firstName));
+    script.configureQueue(QueueSettings.newBuilder().setOrderedByKey(true));
+    script.cluster.useLatestRelease();
+    restartServers();
+    script.scheduler.runForMillis(60_000);
+    NewMessage delayed = script.createMessage(KEY).toBuilder().setDelayMs(600_000).build();
+    script.createEnqueue(QUEUE, List.of(delayed)).awaitSuccess();
+
+    restartServers();
+
+    assertThat(script.getStatistics().getDelayedCount()).isOne();
   }
 
   @Test

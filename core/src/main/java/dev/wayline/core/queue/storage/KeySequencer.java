@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ public final class KeySequencer implements Subqueue.Listener {
   private final SubqueueContext partition;
   private final Subqueue.Listener listener;
   private final Consumer<Entry> addToSubqueues;
+
+  /** In partition 0 of an ordered queue, the batches that have yet to become arrivals. */
+  private final Supplier<Subqueue> unconverted;
+
   private final RowKey prefix;
   private final Subqueue arrivals;
   private final Subqueue endedHeads;
@@ -64,7 +69,11 @@ public final class KeySequencer implements Subqueue.Listener {
   private boolean isStalled;
 
   KeySequencer(
-      SubqueueContext partition, Subqueue.Listener listener, Consumer<Entry> addToSubqueues) {
+      SubqueueContext partition,
+      Subqueue.Listener listener,
+      Consumer<Entry> addToSubqueues,
+      Supplier<Subqueue> unconverted) {
+    this.unconverted = unconverted;
     this.partition = partition;
     this.listener = listener;
     this.addToSubqueues = addToSubqueues;
@@ -99,7 +108,10 @@ public final class KeySequencer implements Subqueue.Listener {
 
   /** Returns how many arrivals have a delay, which may have ended or turn out not to matter. */
   public long getDelayedArrivalCount() {
-    return delayedArrivalCount;
+    boolean isConverting =
+        partition.getIndex() == 0
+            && partition.getState().getQueue().getSettings().getOrderedByKey();
+    return delayedArrivalCount + (isConverting ? unconverted.get().getDeferredDelayCount() : 0);
   }
 
   public long getSuccessorCount() {

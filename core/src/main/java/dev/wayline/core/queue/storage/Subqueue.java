@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.SubqueueState;
 import dev.wayline.core.table.ReadAhead;
@@ -38,6 +39,7 @@ public final class Subqueue {
   private RowKey start;
   private RowKey headEnd;
   private long messageCount;
+  private long deferredDelayCount;
   private long firstReadyWallMillis;
   private Phase phase = Phase.IDLE;
 
@@ -70,6 +72,7 @@ public final class Subqueue {
     start = prefix.withBytes(stored.getStart());
     headEnd = start;
     messageCount = stored.getMessageCount();
+    deferredDelayCount = stored.getDeferredDelayCount();
     firstReadyWallMillis = stored.getFirstReadyWallMs();
   }
 
@@ -81,11 +84,20 @@ public final class Subqueue {
             .setMessageCount(messageCount)
             .setStart(start.getSuffixAfter(prefix))
             .setFirstReadyWallMs(firstReadyWallMillis)
+            .setDeferredDelayCount(
+                partition.root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_5)
+                    ? deferredDelayCount
+                    : 0)
             .build();
   }
 
   public long getMessageCount() {
     return messageCount;
+  }
+
+  /** Counts the messages whose delay applies only once their batch has been taken. */
+  long getDeferredDelayCount() {
+    return deferredDelayCount;
   }
 
   RowKey getStart() {
@@ -122,6 +134,7 @@ public final class Subqueue {
       setFirst(key, entry);
     }
     messageCount += MessageRules.countMessages(entry);
+    deferredDelayCount += countDeferredDelays(entry);
     table.replacePaged(key, null, entry);
     if (key.isBefore(headEnd)) {
       addToHead(key, entry);
@@ -151,6 +164,10 @@ public final class Subqueue {
   public void replaceRow(RowKey key, Entry previous, @Nullable Entry remainder) {
     table.replacePaged(key, previous, remainder);
     messageCount -= MessageRules.countMessages(previous);
+    // Below feature level 4, a load forgets this count.
+    deferredDelayCount =
+        Math.max(
+            0, deferredDelayCount - countDeferredDelays(previous) + countDeferredDelays(remainder));
     partition.markChanged();
     if (remainder != null) {
       messageCount += MessageRules.countMessages(remainder);
@@ -161,6 +178,12 @@ public final class Subqueue {
     if (maxHeadCount > 0 && head.size() <= maxHeadCount / 2) {
       fillHead();
     }
+  }
+
+  private static long countDeferredDelays(@Nullable Entry entry) {
+    return entry == null || entry.getEnqueuedBatch().getTraits().getNotBeforeWallMs() == 0
+        ? 0
+        : MessageRules.countMessages(entry);
   }
 
   public void close() {

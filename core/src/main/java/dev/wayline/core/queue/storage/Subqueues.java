@@ -57,7 +57,8 @@ public final class Subqueues {
   public Subqueues(SubqueueContext partition, Subqueue.Listener listener) {
     this.partition = partition;
     this.listener = listener;
-    sequencer = new KeySequencer(partition, listener, this::addEntry);
+    sequencer =
+        new KeySequencer(partition, listener, this::addEntry, () -> getFreshCursor().subqueue);
     openSubqueueSet(SubqueueSet.getNormalSubqueues(partition.getState()));
     partition.getState().getPrioritySubqueuesList().forEach(this::openSubqueueSet);
   }
