@@ -1,7 +1,9 @@
 package dev.wayline.core.catalog;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.QueueSettingsUpdate;
+import java.util.function.BiPredicate;
 
 /** Combines the settings in a request with those that the queue has. */
 public final class QueueSettingsRules {
@@ -9,12 +11,7 @@ public final class QueueSettingsRules {
 
   /** Returns {@code requested} with each optional setting that only {@code present} has. */
   static QueueSettings addOmitted(QueueSettings requested, QueueSettings present) {
-    return present.toBuilder()
-        .clearPartitions()
-        .clearMaxAttempts()
-        .clearMaxMessagesPerItem()
-        .mergeFrom(requested)
-        .build();
+    return retainFields(present, (field, _) -> field.hasPresence()).mergeFrom(requested).build();
   }
 
   /** Returns {@code present} with the settings that {@code update} has. */
@@ -31,13 +28,20 @@ public final class QueueSettingsRules {
 
   /** A disabled setting is stored and reported as an absent one. */
   static QueueSettings omitDisabled(QueueSettings settings) {
-    QueueSettings.Builder enabled = settings.toBuilder();
-    if (!settings.getOrderedByKey()) {
-      enabled.clearOrderedByKey();
-    }
-    if (settings.getMaxInFlight() == 0) {
-      enabled.clearMaxInFlight();
-    }
-    return enabled.build();
+    return retainFields(settings, (field, value) -> !value.equals(field.getDefaultValue())).build();
+  }
+
+  private static QueueSettings.Builder retainFields(
+      QueueSettings settings, BiPredicate<FieldDescriptor, Object> isRetained) {
+    QueueSettings.Builder result = settings.toBuilder();
+    settings
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (!isRetained.test(field, value)) {
+                result.clearField(field);
+              }
+            });
+    return result;
   }
 }

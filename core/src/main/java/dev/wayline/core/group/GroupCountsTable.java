@@ -28,6 +28,7 @@ import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -53,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * into the open join. If the round reached another load of this root, its commit has fenced this
  * one.
  */
-public final class GroupCountsTable {
+public final class GroupCountsTable implements StateMachine {
   private static final long CLEANUP_INTERVAL_MILLIS = 2000;
 
   private final Root root;
@@ -251,7 +252,8 @@ public final class GroupCountsTable {
   }
 
   /** Applies the phase of a round, and returns the count record once that is committed. */
-  public void answerRound(Call call) {
+  @Override
+  public void applyCall(Call call) {
     MemberCounts announced = call.getCommand().getSyncCounts();
     OpenJoin join = openJoins.get(GroupIds.toRowKey(RowKind.MEMBER_COUNTS, announced));
     if (join != null) {
@@ -271,6 +273,7 @@ public final class GroupCountsTable {
     root.confirmReply(call, reply.build());
   }
 
+  @Override
   public void prepareCommit() {
     if (!changedCounts.isEmpty()) {
       changedCounts.forEach(this::saveRevision);
@@ -281,6 +284,7 @@ public final class GroupCountsTable {
   /**
    * Loads the moved roots of closed groups, whose previous owners may have been about to end them.
    */
+  @Override
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
     countsByMember.values().stream()
         .flatMap(allCounts -> allCounts.values().stream())
@@ -291,6 +295,7 @@ public final class GroupCountsTable {
         .forEach(sender::requestLoad);
   }
 
+  @Override
   public boolean hasBackgroundWork() {
     return reporter.isReporting() || !membersToClean.isEmpty();
   }

@@ -12,6 +12,7 @@ import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -22,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code find_task_keys} on one root. The queries of a minute share one scan. */
-public final class TaskKeyFinder {
+public final class TaskKeyFinder implements StateMachine {
   private static final long POLL_MILLIS = 10;
   private static final long MAX_SCAN_WAIT_MILLIS = 5000;
   private static final long SCAN_RETENTION_MILLIS = 60_000;
@@ -44,6 +45,7 @@ public final class TaskKeyFinder {
     this.sender = sender;
   }
 
+  @Override
   public void applyCall(Call call) {
     Command.FindTaskKeys request = call.getCommand().getFindTaskKeys();
     TaskKeyScan scan = newestScan;
@@ -59,7 +61,8 @@ public final class TaskKeyFinder {
     new Query(call, scan).start();
   }
 
-  public boolean isScanning() {
+  @Override
+  public boolean hasBackgroundWork() {
     return newestScan != null && newestScan.getFailure() == null && !newestScan.isComplete();
   }
 

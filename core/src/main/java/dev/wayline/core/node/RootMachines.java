@@ -1,10 +1,15 @@
 package dev.wayline.core.node;
 
+import com.google.common.collect.Iterables;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.admission.CommandType;
+import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.gc.OrphanCollector;
+import dev.wayline.core.group.GroupCountsTable;
+import dev.wayline.core.group.Groups;
 import dev.wayline.core.index.IndexWriter;
 import dev.wayline.core.index.KeyIndex;
 import dev.wayline.core.index.NameLog;
@@ -17,10 +22,13 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyMachine;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.CommandOptions.Entity;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.queue.Partitions;
+import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.MachineFactory;
@@ -30,10 +38,11 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.TaskKeys;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Assembles the state machines that each kind of root has, for one loop. */
 final class RootMachines implements MachineFactory {
@@ -66,69 +75,56 @@ final class RootMachines implements MachineFactory {
 
   @Override
   public StateMachine createMachine(Root root) {
-    return new CombinedMachine(root);
+    return new RootMachine(root);
   }
 
-  private final class CombinedMachine implements StateMachine {
+  /** Gives each command to the entity that its {@link CommandType} names, if the root has that. */
+  private final class RootMachine implements StateMachine {
     private final Root root;
     private final TaskKeys keys;
 
-    /** The names of keys, a partition's log of them, or the catalog's key policies. */
-    private final StateMachine keyMetadata;
+    private final Map<Entity, StateMachine> entities = new LinkedHashMap<>();
 
-    /** The partitions or the catalog, and the groups. */
-    private final StateMachine queues;
-
-    /** Created by the first query, which most keys' own roots never get. */
-    private @Nullable TaskKeyFinder taskKeyFinder;
-
-    CombinedMachine(Root root) {
+    RootMachine(Root root) {
       this.root = root;
       keys = new TaskKeys(root, keyWriter, this::trySendInCommit);
       if (!root.getId().isSingleKey()) {
         // The previous owner may have left leases that nobody has claimed.
         keys.onOwnersChanged(_ -> true);
       }
-      keyMetadata =
-          switch (root.getId().kind()) {
-            case CATALOG -> new PolicyMachine(root);
-            case SHARD, INDEX ->
-                new KeyIndex(
-                    root, sender, policies, addName -> new KeyScanner(root, sender, addName));
-            case QUEUE -> new NameLog(root, sender);
-            default -> UNSUPPORTED;
-          };
-      queues =
-          switch (root.getId().kind()) {
-            case CATALOG, SHARD, QUEUE ->
-                new SharedRootMachine(root, sender, directory, createKeyClient(), announcedQueues);
-            default -> UNSUPPORTED;
-          };
+      switch (root.getId().kind()) {
+        case INDEX -> entities.put(Entity.KEY_INDEX, createKeyIndex());
+        case SHARD -> {
+          KeyIndex index = createKeyIndex();
+          // No key of `packed` is ever unindexed, so a shard's name log stays empty.
+          addQueueEntities(new NameLog(root, sender));
+          entities.put(Entity.KEY_INDEX, index);
+        }
+        case QUEUE -> {
+          NameLog nameLog = new NameLog(root, sender);
+          addQueueEntities(nameLog);
+          entities.put(Entity.KEY_INDEX, nameLog);
+        }
+        case CATALOG -> {
+          entities.put(Entity.KEY_POLICIES, new PolicyMachine(root));
+          // It has no partition, and uses their outbox for its groups' follow-ups.
+          addQueueEntities(new NameLog(root, sender));
+          entities.put(Entity.CATALOG, new CatalogMachine(root, sender, announcedQueues));
+        }
+        case KEY, UNRECOGNIZED -> {}
+      }
     }
 
     @Override
     public void applyCall(Call call) {
-      Command command = call.getCommand();
-      switch (command.getOperationCase()) {
-        case COLLECT -> OrphanCollector.collectOrphans(root, call);
-        case CONFIRM -> root.confirmReply(call, Reply.getDefaultInstance());
-        case PIN_BLOB -> {
-          root.getStorage().deleter().pinBlob(command.getPinBlob());
-          call.sendReply(Reply.getDefaultInstance());
-        }
-        case FIND_TASK_KEYS -> getTaskKeyFinder().applyCall(call);
-        case GET_KEY_NAME -> keys.applyCall(call);
-        case LIST_KEYS, INDEX_KEYS, START_KEY_EXPIRY, START_KEY_SCAN -> keyMetadata.applyCall(call);
-        case PUT_KEY_POLICY, DELETE_KEY_POLICY, LIST_KEY_POLICIES, AWAIT_KEY_POLICIES ->
-            keyMetadata.applyCall(call);
-        case OPERATION_NOT_SET -> UNSUPPORTED.applyCall(call);
-        default -> {
-          if (command.getKey().isEmpty()) {
-            queues.applyCall(call);
-          } else {
-            keys.applyCall(call);
-          }
-        }
+      Entity entity = CommandType.of(call.getCommand()).entity();
+      switch (entity) {
+        case KEY -> keys.applyCall(call);
+        case ROOT -> applyToRoot(call);
+        // Most keys' own roots never get such a query.
+        case TASK_KEY_FINDER ->
+            entities.computeIfAbsent(entity, _ -> new TaskKeyFinder(root, sender)).applyCall(call);
+        default -> getEntity(entity).applyCall(call);
       }
     }
 
@@ -137,58 +133,79 @@ final class RootMachines implements MachineFactory {
       if (entry.hasKey()) {
         keys.expireRow(key);
       } else {
-        queues.expireRow(key, entry);
+        getEntity(entry.hasGroup() ? Entity.GROUP : Entity.PARTITION).expireRow(key, entry);
       }
     }
 
     @Override
     public void prepareCommit() {
-      queues.prepareCommit();
+      getEntity(Entity.PARTITION).prepareCommit();
+      getEntity(Entity.GROUP_MEMBER).prepareCommit();
       keys.prepareCommit();
-      keyMetadata.prepareCommit();
+      getEntity(Entity.KEY_INDEX).prepareCommit();
+      getEntity(Entity.KEY_POLICIES).prepareCommit();
     }
 
     @Override
     public void onOwnersChanged(Predicate<RootId> hasMoved) {
       keys.onOwnersChanged(hasMoved);
-      queues.onOwnersChanged(hasMoved);
+      entities.values().forEach(entity -> entity.onOwnersChanged(hasMoved));
     }
 
     @Override
     public boolean hasBackgroundWork() {
       return keys.hasBackgroundWork()
-          || keyMetadata.hasBackgroundWork()
-          || queues.hasBackgroundWork()
-          || (taskKeyFinder != null && taskKeyFinder.isScanning());
+          || Iterables.any(entities.values(), StateMachine::hasBackgroundWork);
     }
 
     @Override
     public boolean isClosed() {
-      return queues.isClosed();
+      return getEntity(Entity.PARTITION).isClosed();
     }
 
     @Override
     public void addStatus(ServerStatus.Builder status) {
       keys.addStatus(status);
-      queues.addStatus(status);
+      getEntity(Entity.PARTITION).addStatus(status);
     }
 
-    private TaskKeyFinder getTaskKeyFinder() {
-      if (taskKeyFinder == null) {
-        taskKeyFinder = new TaskKeyFinder(root, sender);
+    private StateMachine getEntity(Entity entity) {
+      return entities.getOrDefault(entity, UNSUPPORTED);
+    }
+
+    private void applyToRoot(Call call) {
+      Command command = call.getCommand();
+      if (command.hasCollect()) {
+        OrphanCollector.collectOrphans(root, call);
+      } else if (command.hasPinBlob()) {
+        root.getStorage().deleter().pinBlob(command.getPinBlob());
+        call.sendReply(Reply.getDefaultInstance());
+      } else {
+        root.confirmReply(call, Reply.getDefaultInstance());
       }
-      return taskKeyFinder;
     }
 
-    /** No key of {@code packed} is ever unindexed, so a shard's name log stays empty. */
-    private KeyClient createKeyClient() {
-      NameLog nameLog = keyMetadata instanceof NameLog log ? log : new NameLog(root, sender);
-      return new KeyClient(root, sender, keys, nameLog);
+    private KeyIndex createKeyIndex() {
+      return new KeyIndex(root, sender, policies, addName -> new KeyScanner(root, sender, addName));
+    }
+
+    private void addQueueEntities(NameLog nameLog) {
+      RetainedRows retained = new RetainedRows(root);
+      GroupCountsTable members = new GroupCountsTable(root, sender);
+      Partitions partitions =
+          new Partitions(
+              root, directory, new KeyClient(root, sender, keys, nameLog), members, retained);
+      entities.put(Entity.PARTITION, partitions);
+      entities.put(Entity.GROUP_MEMBER, members);
+      entities.put(
+          Entity.GROUP,
+          new Groups(
+              root, sender, members, retained, partitions::addFollowUps, partitions::hasOutgoing));
     }
 
     private boolean trySendInCommit(Command.ApplyTaskResult taskResult) {
-      return queues instanceof SharedRootMachine shared
-          && shared.partitions.trySendResult(taskResult);
+      return getEntity(Entity.PARTITION) instanceof Partitions partitions
+          && partitions.trySendResult(taskResult);
     }
   }
 }

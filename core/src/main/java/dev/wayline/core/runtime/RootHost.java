@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.admission.CommandType;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.expiry.GracePeriods;
 import dev.wayline.core.expiry.Outage;
@@ -229,26 +230,22 @@ public final class RootHost {
     if (!FanOutLimit.tryAdmitFollowUps(storage, command.getApplyTaskResult().getFollowUps())) {
       return false;
     }
-    return switch (command.getOperationCase()) {
-      case ACQUIRE ->
+    return switch (CommandType.of(command).memoryUse()) {
+      case LEASE ->
           memory.tryAdmitWork(StateMemory.hashOwner(command.getAcquire().getOwner()), nowMillis);
-      case ENQUEUE -> memory.tryAdmitMessages(nowMillis);
-      case ACQUIRE_TASK, STAGE_STATE ->
-          memory.tryAdmitGrowth(command.getNewState().getData().size(), nowMillis);
-      case RECORD_REDIRECTS -> memory.tryAdmitRecord(Priority.NORMAL, nowMillis);
-      default -> !command.hasRequest() || memory.tryAdmitRecord(call.getPriority(), nowMillis);
+      case MESSAGES -> memory.tryAdmitMessages(nowMillis);
+      case HELD_KEY -> memory.tryAdmitGrowth(command.getNewState().getData().size(), nowMillis);
+      case NEW_RECORDS -> memory.tryAdmitRecord(Priority.NORMAL, nowMillis);
+      case RECORD, UNRECOGNIZED ->
+          !command.hasRequest() || memory.tryAdmitRecord(call.getPriority(), nowMillis);
     };
   }
 
   /** Returns the size of a command that adds its data to the root, or else 0. */
   private static int getDataBytes(Command command) {
-    return switch (command.getOperationCase()) {
-      case ENQUEUE ->
-          command.getSerializedSize()
-              + ROW_OVERHEAD_BYTES * (command.getEnqueue().getBatchesCount() - 1);
-      case WRITE_STATE, COMPLETE, RELAY, APPLY_TASK_RESULT, CREATE_GROUP, INDEX_KEYS ->
-          command.getSerializedSize();
-      default -> 0;
-    };
+    return CommandType.of(command).addsData()
+        ? command.getSerializedSize()
+            + ROW_OVERHEAD_BYTES * Math.max(0, command.getEnqueue().getBatchesCount() - 1)
+        : 0;
   }
 }
