@@ -12,7 +12,7 @@ its result, so all three are tried. `StoredBucketTest` reuses IDs in real bucket
 Every unchanged retry got its first result.
 
 **Open.** The other 29 were writes under an ID whose record is `FENCED` or `SUPERSEDED`, and got that refusal. The refused write can have had any `expected_version`, and some 64-bit value matches every checksum.
-Calls on queues are not compared either. `KnownUpgradeIssuesTest` expects both failures.
+Calls on queues are not compared either. `Format1RecordTest` expects both failures.
 
 **Failed attempt.** The old checksum over today's command matched for none of the 20 enqueues and 42 dequeues that `StoredBucketTest` retries, which would have been refused.
 

@@ -8,8 +8,8 @@ The source of 0.1.0 shows that its command is today's without the later fields. 
 
 A write whose record is `FENCED` or `SUPERSEDED` is now compared with its own conditions. A retry that changes `expected_version` gets a conflict in place of that refusal; both say truly that nothing was applied.
 
-**Still open.** Calls with a receipt, and those on a whole queue. No stored bucket has such a record of an acknowledgement to check an encoder against, and one wrong byte would refuse a true retry.
-A completion's checksum also covers its destinations' partition counts at that time.
+Calls with a receipt, and those on a whole queue, are compared too. But no stored bucket has a record of an acknowledgement to check the encoder against, and a completion's checksum covers its destinations' partition counts at that time.
+A conflict could so refuse a true retry. A mismatch there is `OUTCOME_UNKNOWN` instead, which is true of both a retry and another request.
 
 | Now a limit | Why it has no fix |
 |---|---|

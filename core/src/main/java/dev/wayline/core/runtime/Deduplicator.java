@@ -137,6 +137,13 @@ public final class Deduplicator {
     Outcome recorded =
         Format1Records.upgradeOutcome(
             stored, records.findCommandFingerprint(command.getRequest()), command);
+    if (recorded.equals(Format1Records.UNVERIFIED)) {
+      String message =
+          "The request_id has a record from release 0.1.0, which may be that of another request on "
+              + call.describeSubject();
+      effects.confirmReply(call, Outcomes.createFailureReply(FailureCode.OUTCOME_UNKNOWN, message));
+      return null;
+    }
     if (recorded.getRefusal() == FailureCode.REQUEST_ID_CONFLICT
         || (recorded.hasConditionFingerprint()
             && recorded.getConditionFingerprint() != computeConditionFingerprint(command))) {

@@ -4,25 +4,34 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
+import dev.wayline.core.proto.Receipt;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the request records of release 0.1.0. */
 public final class Format1Records {
+  /** The record may be that of another request with the same ID. */
+  public static final Outcome UNVERIFIED =
+      Outcome.newBuilder().setRefusal(FailureCode.OUTCOME_UNKNOWN).build();
+
   private Format1Records() {}
 
   /**
-   * Returns the outcome of {@code command}, whose ID has the record {@code stored}.
+   * Returns the outcome of {@code command}, whose ID has the record {@code stored}, or {@link
+   * #UNVERIFIED}.
    *
    * @param fingerprint of a format 1 record: the checksum of the internal command, not of the
    *     request
    */
   public static Outcome upgradeOutcome(Outcome stored, OptionalInt fingerprint, Command command) {
     Outcome outcome = nameValues(stored, command);
-    return fingerprint.isPresent() && isOtherRequest(command, fingerprint.getAsInt(), outcome)
-        ? Outcome.newBuilder().setRefusal(FailureCode.REQUEST_ID_CONFLICT).build()
-        : outcome;
+    if (fingerprint.isEmpty()) {
+      return outcome;
+    }
+    FailureCode mismatch = findMismatch(command, fingerprint.getAsInt(), outcome);
+    return mismatch == null ? outcome : Outcome.newBuilder().setRefusal(mismatch).build();
   }
 
   /** The meaning of the values depends on the operation. */
@@ -44,10 +53,12 @@ public final class Format1Records {
   }
 
   /**
-   * Returns true only if {@code command} is certainly not the request that has {@code fingerprint}
-   * and {@code outcome}. It omits the fields that later releases have added to the commands.
+   * Returns null if {@code command} is the request that has {@code fingerprint} and {@code
+   * outcome}, a conflict if it certainly is another, and otherwise {@code OUTCOME_UNKNOWN}. It
+   * omits the fields that later releases have added to the commands.
    */
-  private static boolean isOtherRequest(Command command, int fingerprint, Outcome outcome) {
+  private static @Nullable FailureCode findMismatch(
+      Command command, int fingerprint, Outcome outcome) {
     Command.Builder operation = Command.newBuilder();
     switch (command.getOperationCase()) {
       case ACQUIRE -> operation.setAcquire(command.getAcquire());
@@ -69,15 +80,43 @@ public final class Format1Records {
               .setVisibilityMs(command.getDequeue().getVisibilityMs())
               .setOwner(command.getDequeue().getOwner());
       case WRITE_STATE -> {
-        return isOtherWrite(command, fingerprint, outcome);
+        return isOtherWrite(command, fingerprint, outcome) ? FailureCode.REQUEST_ID_CONFLICT : null;
       }
-      default -> {
-        return false;
-      }
+      case COMPLETE -> operation.setComplete(command.getComplete());
+      case ACK -> operation.setAck(toOldSettle(command.getAck()));
+      case NACK -> operation.setNack(toOldSettle(command.getNack()));
+      case EXTEND -> operation.setExtend(toOldSettle(command.getExtend()));
+      case PURGE -> operation.setPurge(command.getPurge());
+      case REDRIVE -> operation.setRedrive(command.getRedrive());
+      case CONFIGURE_QUEUE -> operation.setConfigureQueue(command.getConfigureQueue());
+      case DELETE_QUEUE -> operation.setDeleteQueue(command.getDeleteQueue());
+      default -> {}
     }
-    boolean hasReceipt =
-        command.getRenew().getHolder().hasTask() || command.getRelease().getHolder().hasTask();
-    return !hasReceipt && computeFingerprint(operation, command) != fingerprint;
+    if (computeFingerprint(operation, command) == fingerprint) {
+      return null;
+    }
+    // For the others, a retry's command can differ: a completion names partition counts.
+    boolean isEncodingCertain =
+        switch (command.getOperationCase()) {
+          case ACQUIRE, REVOKE, STAGE_STATE, ENQUEUE, DEQUEUE -> true;
+          case RENEW -> !command.getRenew().getHolder().hasTask();
+          case RELEASE -> !command.getRelease().getHolder().hasTask();
+          default -> false;
+        };
+    return isEncodingCertain ? FailureCode.REQUEST_ID_CONFLICT : FailureCode.OUTCOME_UNKNOWN;
+  }
+
+  private static Command.Settle.Builder toOldSettle(Command.Settle settle) {
+    Command.Settle.Builder old = Command.Settle.newBuilder().setDurationMs(settle.getDurationMs());
+    for (Receipt receipt : settle.getReceiptsList()) {
+      old.addReceiptsBuilder()
+          .setPartition(receipt.getPartition())
+          .setSequence(receipt.getSequence())
+          .setAttempt(receipt.getAttempt())
+          .setKey(receipt.getKey())
+          .setToken(receipt.getToken());
+    }
+    return old;
   }
 
   /** The checksum includes {@code expected_version}, which a retry may change. */

@@ -1,6 +1,5 @@
 package dev.wayline.simulation;
 
-import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Open bugs with what an earlier release has stored. */
-final class KnownUpgradeIssuesTest {
+/** Requests whose IDs have a record from release 0.1.0. */
+final class Format1RecordTest {
   private static final String KEY = "key";
 
   private final ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
@@ -36,14 +35,15 @@ final class KnownUpgradeIssuesTest {
   }
 
   @Test
-  void otherAckWithTheIdOfAFormat1RecordConflicts() throws CorruptObjectException {
+  void otherAckWithTheIdOfAFormat1RecordIsNotReportedAsApplied() throws CorruptObjectException {
     script.enqueueMessages(List.of("", ""));
     assertThat(ackWithFixedId().hasAck()).isTrue();
     markRecordsAsFormat1();
 
     FailureCode code = ackWithFixedId().getFailure().getCode();
 
-    expectFailure(() -> assertThat(code).isEqualTo(FailureCode.REQUEST_ID_CONFLICT));
+    assertThat(code).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(script.getStatistics().getInFlightCount()).isOne();
   }
 
   /** Each call has another receipt. */
