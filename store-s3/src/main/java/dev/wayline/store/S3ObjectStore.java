@@ -7,9 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.base.CharMatcher;
 import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.DeleteResult;
@@ -33,9 +31,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -52,17 +48,27 @@ final class S3ObjectStore implements ObjectStore {
   private static final CharMatcher TAG_CHARACTERS =
       CharMatcher.inRange('!', '~').and(CharMatcher.isNot('"')).precomputed();
   private static final Failed INVALID_TAG = new Failed(true, "the response has no strong ETag");
+  private static final ByteString INTACT_BODY = ByteString.copyFromUtf8("Wayline checksum probe 0");
+  private static final ByteString DAMAGED_BODY =
+      ByteString.copyFromUtf8("Wayline checksum probe 1");
 
   private final EventLoop loop;
   private final String storePrefix;
   private final List<Header> encryptionHeaders;
   private final List<ConnectionPool> pools;
+  private final List<UploadChecksums> checksums;
   private final DateHeaderClock clock;
   private final boolean hasCustomEndpoint;
   private RequestObserver observer = (_, _, _) -> {};
 
+  /** {@code pools} and {@code checksums} have an element for each endpoint. */
   S3ObjectStore(
-      EventLoop loop, StoreConfig config, List<ConnectionPool> pools, DateHeaderClock clock) {
+      EventLoop loop,
+      StoreConfig config,
+      List<ConnectionPool> pools,
+      List<UploadChecksums> checksums,
+      DateHeaderClock clock) {
+    this.checksums = checksums;
     this.clock = clock;
     this.loop = loop;
     this.storePrefix = config.prefix();
@@ -130,12 +136,7 @@ final class S3ObjectStore implements ObjectStore {
   public void put(
       String name, ByteString body, Precondition precondition, Consumer<PutResult> callback) {
     List<Header> headers = new ArrayList<>(encryptionHeaders);
-    headers.add(
-        createBase64Header("x-amz-checksum-crc32c", Ints.toByteArray(Digests.computeCrc32c(body))));
-    if (hasCustomEndpoint) {
-      // SeaweedFS verifies only this checksum, which is ten times slower.
-      headers.add(createMd5Header(body));
-    }
+    getChecksums(name).addHeaders(body, headers);
     switch (precondition) {
       case Unconditional _ -> {}
       case IfAbsent _ -> headers.add(new Header("if-none-match", "*"));
@@ -149,6 +150,43 @@ final class S3ObjectStore implements ObjectStore {
         new S3Request("PUT", encodeKey(name), "", headers, body, 0),
         response -> callback.accept(decodePutResponse(response, precondition)),
         callback::accept);
+  }
+
+  /**
+   * Stops sending MD5 digests to the endpoint of the unused {@code name} if it refuses a body with
+   * a wrong CRC32C, and then accepts the intact one. Reports false if a failure left that open.
+   */
+  void selectChecksums(String name, Consumer<Boolean> callback) {
+    if (!getChecksums(name).needsMd5()) {
+      callback.accept(true);
+      return;
+    }
+    List<Header> headers = new ArrayList<>(encryptionHeaders);
+    headers.add(UploadChecksums.createCrc32cHeader(INTACT_BODY));
+    // The second write then also proves that the first stored nothing.
+    headers.add(new Header("if-none-match", "*"));
+    Consumer<Failed> onFailure = _ -> callback.accept(false);
+    sendRequest(
+        name,
+        new S3Request("PUT", encodeKey(name), "", headers, DAMAGED_BODY, 0),
+        damaged -> {
+          if (!damaged.isChecksumMismatch()) {
+            callback.accept(damaged.status() == 200);
+            return;
+          }
+          sendRequest(
+              name,
+              new S3Request("PUT", encodeKey(name), "", headers, INTACT_BODY, 0),
+              intact -> {
+                boolean isWritten = decodePutResponse(intact, new IfAbsent()) instanceof Written;
+                if (isWritten) {
+                  getChecksums(name).omitMd5();
+                }
+                callback.accept(isWritten);
+              },
+              onFailure);
+        },
+        onFailure);
   }
 
   /** Writes an empty object, and reports the response's headers, unless the write fails. */
@@ -269,7 +307,7 @@ final class S3ObjectStore implements ObjectStore {
   private void deleteAtEndpoint(List<String> names, Consumer<DeleteResult> callback) {
     ByteString body = S3Xml.encodeDeleteRequest(storePrefix, names);
     // DeleteObjects requires a checksum, and older stores accept only this one.
-    Header checksum = createMd5Header(body);
+    Header checksum = UploadChecksums.createMd5Header(body);
     sendRequest(
         names.getFirst(),
         new S3Request("POST", "", "delete=", List.of(checksum), body, names.size()),
@@ -316,7 +354,15 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private ConnectionPool getPool(String name) {
-    return pools.get(ObjectNames.getEndpointIndex(name.charAt(0), pools.size()));
+    return pools.get(getEndpointIndex(name));
+  }
+
+  private UploadChecksums getChecksums(String name) {
+    return checksums.get(getEndpointIndex(name));
+  }
+
+  private int getEndpointIndex(String name) {
+    return ObjectNames.getEndpointIndex(name.charAt(0), pools.size());
   }
 
   @Override
@@ -336,13 +382,5 @@ final class S3ObjectStore implements ObjectStore {
 
   private static boolean isValidTag(String tag) {
     return !tag.isEmpty() && TAG_CHARACTERS.matchesAllOf(tag);
-  }
-
-  private static Header createMd5Header(ByteString body) {
-    return createBase64Header("content-md5", HexFormat.of().parseHex(Digests.computeMd5Hex(body)));
-  }
-
-  private static Header createBase64Header(String name, byte[] value) {
-    return new Header(name, Base64.getEncoder().encodeToString(value));
   }
 }

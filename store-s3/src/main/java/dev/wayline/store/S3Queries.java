@@ -19,6 +19,12 @@ final class S3Queries {
         OptionalInt.of(0));
   }
 
+  /** As {@link S3ObjectStore#selectChecksums}. */
+  static CompletableFuture<Boolean> selectChecksums(FutureStore store, String name) {
+    return store.callAdapter(
+        S3ObjectStore.class, (adapter, callback) -> adapter.selectChecksums(name, callback), true);
+  }
+
   /** As {@link S3ObjectStore#fetchWriteHeaders}. */
   static CompletableFuture<Optional<HttpHeaders>> fetchWriteHeaders(
       FutureStore store, String name) {

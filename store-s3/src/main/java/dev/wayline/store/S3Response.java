@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore.Failed;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +25,12 @@ record S3Response(int status, HttpHeaders headers, ByteString body) {
   /** A 404 alone is not enough: it may be about the bucket, or come from a proxy. */
   boolean isNoSuchKey() {
     return status == 404 && getErrorCode().equals("NoSuchKey");
+  }
+
+  /** The second code is MinIO's. */
+  boolean isChecksumMismatch() {
+    return status == 400
+        && Set.of("BadDigest", "XAmzContentChecksumMismatch").contains(getErrorCode());
   }
 
   /** Quotes only the error's code, because the rest of the body may echo credentials. */

@@ -1,5 +1,6 @@
 package dev.wayline.store;
 
+import com.google.common.collect.Streams;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.transport.DescriptorBudget;
 import dev.wayline.transport.FutureStore;
@@ -30,6 +31,7 @@ public final class S3StoreFactory implements AutoCloseable {
   private final ClientLimits limits;
   private final DescriptorBudget descriptors;
   private final List<Connector> connectors = new ArrayList<>();
+  private final List<UploadChecksums> checksums = new ArrayList<>();
   private final DateHeaderClock clock = createClock();
   private final AtomicInteger poolCount = new AtomicInteger();
 
@@ -74,6 +76,7 @@ public final class S3StoreFactory implements AutoCloseable {
       SslContext sslContext = endpoint.usesTls() ? buildSslContext(tls) : null;
       var selector = new AddressSelector(() -> InetAddress.getAllByName(endpoint.host()));
       connectors.add(new Connector(endpoint, selector, sslContext, limits.baseTimeout()));
+      checksums.add(new UploadChecksums(/* needsMd5= */ !config.endpoints().isEmpty()));
     }
   }
 
@@ -90,7 +93,7 @@ public final class S3StoreFactory implements AutoCloseable {
 
   S3ObjectStore createS3Store(EventLoop loop) {
     poolCount.addAndGet(connectors.size());
-    return new S3ObjectStore(loop, config, createPools(loop), clock);
+    return new S3ObjectStore(loop, config, createPools(loop), checksums, clock);
   }
 
   /**
@@ -98,11 +101,14 @@ public final class S3StoreFactory implements AutoCloseable {
    * RoutingCheck}, so they take no share of the connection limit.
    */
   public List<FutureStore> createEndpointStores(EventLoop loop) {
-    return createPools(loop).stream()
-        .map(
-            pool ->
+    return Streams.zip(
+            createPools(loop).stream(),
+            checksums.stream(),
+            (pool, endpointChecksums) ->
                 new FutureStore(
-                    new S3ObjectStore(loop, config, List.of(pool), createClock()), loop))
+                    new S3ObjectStore(
+                        loop, config, List.of(pool), List.of(endpointChecksums), createClock()),
+                    loop))
         .toList();
   }
 

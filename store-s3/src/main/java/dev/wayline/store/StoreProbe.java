@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,8 +66,8 @@ public final class StoreProbe {
   }
 
   /**
-   * Blocks until the result is known; do not call it on an event loop. Cleanup continues in the
-   * background, except for an unsafe store, whose caller is about to exit.
+   * Blocks until the result is known; do not call it on an event loop. The choice of checksums and
+   * cleanup continue in the background, except for an unsafe store, whose caller is about to exit.
    */
   public ProbeResult awaitResult() throws InterruptedException {
     try {
@@ -94,6 +95,9 @@ public final class StoreProbe {
       if (result.join() instanceof Unreachable) {
         var _ = objects.deleteObjects(1);
         return;
+      }
+      if (result.join() instanceof Safe) {
+        IntStream.range(0, store.getEndpointCount()).forEach(this::selectChecksums);
       }
       objects.addOrphans();
       if (objects.deleteObjects() instanceof Failed failed) {
@@ -165,6 +169,16 @@ public final class StoreProbe {
       }
     }
     return new Unreachable("the store accepted no write of the check for versioning");
+  }
+
+  /** Runs after the result, so that it delays no start. Uploads carry an MD5 until then. */
+  private void selectChecksums(int endpointIndex) {
+    for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
+      String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
+      if (S3Queries.selectChecksums(store, name).join()) {
+        return;
+      }
+    }
   }
 
   private synchronized void recordResult(int endpointIndex, ProbeResult endpointResult) {

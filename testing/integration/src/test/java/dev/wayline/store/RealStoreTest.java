@@ -157,6 +157,17 @@ final class RealStoreTest {
   }
 
   @Test
+  void onlySeaweedFsNeedsAnMd5AfterTheProbe() throws Exception {
+    try (DamagingProxy proxy = new DamagingProxy(process.getEndpointUrl());
+        TestClient proxied = new TestClient(storeUrl, proxy.getUrl())) {
+      assertThat(S3Queries.selectChecksums(proxied.store, "a/probe").join()).isTrue();
+
+      assertThat(proxy.sendDamagedUpload(proxied.store, "a/key").contains("content-md5"))
+          .isEqualTo(kind == StoreProcess.Kind.SEAWEEDFS_4_18);
+    }
+  }
+
+  @Test
   void readsRanges() {
     ByteString body = TestClient.createRope(1000);
     String tag = writeObject("c/blob", body, new IfAbsent());

@@ -28,17 +28,19 @@ final class PayloadVerifier {
   private PayloadVerifier() {}
 
   /** Returns the hexadecimal MD5 of the decoded payload, if it is needed or was declared. */
-  static @Nullable String verifyPayload(HttpHeaders headers, ByteBuf payload, boolean needsMd5) {
+  static @Nullable String verifyPayload(
+      HttpHeaders headers, ByteBuf payload, boolean needsMd5, boolean verifiesOnlyMd5) {
     String signedHash = headers.get(CONTENT_SHA256, "UNSIGNED-PAYLOAD");
     if (signedHash.startsWith("STREAMING-")) {
       decodeChunks(payload, headers);
-    } else if (!signedHash.equals("UNSIGNED-PAYLOAD")
+    } else if (!verifiesOnlyMd5
+        && !signedHash.equals("UNSIGNED-PAYLOAD")
         && !signedHash.equals(Hashing.sha256().hashBytes(payload.nioBuffer()).toString())) {
       throw createMismatch("XAmzContentSHA256Mismatch", CONTENT_SHA256, signedHash);
     }
     CHECKSUM_HEADERS.forEach(
         (header, function) -> {
-          if (headers.contains(header)) {
+          if (!verifiesOnlyMd5 && headers.contains(header)) {
             verifyHeader(headers, header, function.hashBytes(payload.nioBuffer()));
           }
         });

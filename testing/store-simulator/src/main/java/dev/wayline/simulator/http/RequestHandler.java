@@ -136,7 +136,10 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
         http.method().equals(HttpMethod.GET)
             ? null
             : PayloadVerifier.verifyPayload(
-                http.headers(), payload, options.tagKind() == TagKind.MD5);
+                http.headers(),
+                payload,
+                options.tagKind() == TagKind.MD5,
+                store.getFaults().ignoresChecksums());
     StoreRequest storeRequest = request.toStoreRequest(payload, md5);
     store.submitRequest(
         request.getCaller(),

@@ -39,6 +39,7 @@ public final class Faults implements Cloneable {
   long lateWriteMillis = 30_000;
   double repeatedWriteFraction;
   double damagedReadFraction;
+  boolean ignoresChecksums;
   double conflictFraction;
   double throttleFraction;
   boolean outage;
@@ -155,6 +156,15 @@ public final class Faults implements Cloneable {
   /** A {@code fraction} of reads have one bit flipped in transit. The stored object is intact. */
   public Faults withDamagedReads(double fraction) {
     return copyWith(copy -> copy.damagedReadFraction = fraction);
+  }
+
+  /** Only {@code Content-MD5} is verified, as by Ceph and SeaweedFS. */
+  public Faults withIgnoredChecksums(boolean isIgnored) {
+    return copyWith(copy -> copy.ignoresChecksums = isIgnored);
+  }
+
+  public boolean ignoresChecksums() {
+    return ignoresChecksums;
   }
 
   /** A {@code fraction} of conditional writes are refused with 409. */
