@@ -179,27 +179,23 @@ final class BenchRun {
             generator, endpoints, options.planConnections(workload).selectShare(group))) {
       var runner =
           new TrialRunner(generator, environment, connections, target, timeline, coldStartMicros);
-      TrialReport trial =
-          options.findsMaximum
-              ? runSearch(runner)
-              : runner.runSingleTrial(workload, options.rampSeconds);
-      generatorProblems.addAll(runner.getGeneratorProblems());
-      return trial;
-    }
-  }
-
-  private @Nullable TrialReport runSearch(TrialRunner runner) {
-    try (var watchdog =
-        new TrialWatchdog(
-            options.trialTimeoutSeconds, outputDirectory, group, target, supervisor)) {
-      TrialRunner.Maximum maximum =
-          runner.findMaximum(
-              workload,
-              new RateSearch(options.expectedRateFactor),
-              watchdog,
-              report.putArray("search"));
-      runner.runOverloads(maximum, options.overloadFactors, watchdog, report.putArray("overloads"));
-      return maximum.report();
+      try (var watchdog =
+          new TrialWatchdog(
+              options.trialTimeoutSeconds, outputDirectory, group, target, supervisor)) {
+        TrialRunner.Maximum maximum =
+            options.findsMaximum
+                ? runner.findMaximum(
+                    workload,
+                    new RateSearch(options.expectedRateFactor),
+                    watchdog,
+                    report.putArray("search"))
+                : new TrialRunner.Maximum(
+                    workload, runner.runSingleTrial(workload, options.rampSeconds));
+        runner.runOverloads(
+            maximum, options.listOverloads(), watchdog, report.putArray("overloads"));
+        generatorProblems.addAll(runner.getGeneratorProblems());
+        return maximum.report();
+      }
     }
   }
 

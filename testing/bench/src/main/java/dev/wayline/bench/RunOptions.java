@@ -7,6 +7,7 @@ import dev.wayline.bench.load.Api;
 import dev.wayline.bench.load.ConnectionPlan;
 import dev.wayline.bench.load.Generator;
 import dev.wayline.bench.load.Protocol;
+import dev.wayline.bench.measure.Overload;
 import dev.wayline.bench.workload.Workload;
 import dev.wayline.bench.workload.WorkloadReader;
 import java.nio.file.Path;
@@ -103,8 +104,14 @@ final class RunOptions {
       paramLabel = "X",
       split = ",",
       description =
-          "After --find-max, offers each of these multiples of the highest rate for 40 s.")
+          "Then offers each of these multiples of the highest rate, or without --find-max of the workload's rate.")
   List<Double> overloadFactors = new ArrayList<>();
+
+  @Option(
+      names = "--overload-duration",
+      paramLabel = "SECONDS",
+      description = "Of each overload. Its second half is measured. Default: ${DEFAULT-VALUE}.")
+  int overloadSeconds = 40;
 
   @Option(
       names = "--trial-timeout",
@@ -146,7 +153,8 @@ final class RunOptions {
     checkArgument(
         auditFraction <= 1, "--audit-fraction is %s; it must be at most 1", auditFraction);
     checkArgument(findsMaximum || expectedRateFactor == 0, "--expected-factor needs --find-max");
-    checkArgument(findsMaximum || overloadFactors.isEmpty(), "--overload needs --find-max");
+    checkArgument(
+        overloadSeconds >= 2, "--overload-duration is %s; it must be at least 2", overloadSeconds);
     for (Double factor : overloadFactors) {
       checkArgument(
           factor >= 1 && factor <= MAX_OVERLOAD_FACTOR,
@@ -171,8 +179,8 @@ final class RunOptions {
         taskBatchSize,
         Limits.MAX_BATCH_COUNT);
     checkArgument(
-        !usesGroup || (api == Api.TASKS && !findsMaximum),
-        "--group needs --api tasks, and excludes --find-max");
+        !usesGroup || (api == Api.TASKS && !findsMaximum && overloadFactors.isEmpty()),
+        "--group needs --api tasks, and excludes --find-max and --overload");
     Workload file = WorkloadReader.readWorkload(workloadFile);
     checkArgument(
         !findsMaximum || file.getPeakCyclesPerSecond() + file.queues().enqueuesPerSecond() > 0,
@@ -201,6 +209,10 @@ final class RunOptions {
         workload.warmupSeconds());
     checkArgument(rampSeconds == 0 || !findsMaximum, "--find-max has its own ramps; omit --ramp");
     return rateFactor == 1 ? workload : TrialRunner.scaleLoad(workload, rateFactor);
+  }
+
+  List<Overload> listOverloads() {
+    return overloadFactors.stream().map(factor -> new Overload(factor, overloadSeconds)).toList();
   }
 
   Generator.CallSettings getCallSettings() {

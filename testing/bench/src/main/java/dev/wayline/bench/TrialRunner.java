@@ -53,7 +53,9 @@ final class TrialRunner {
   private final int serverCount;
   private final List<String> generatorProblems = new ArrayList<>();
 
-  /** The last full trial of a search. Only the coordinator has a {@code report}. */
+  /**
+   * The last full trial of a search, or the only trial. Only the coordinator has a {@code report}.
+   */
   record Maximum(Workload workload, @Nullable TrialReport report) {}
 
   TrialRunner(
@@ -127,37 +129,37 @@ final class TrialRunner {
     }
   }
 
-  /** Runs an {@link Overload} for each of {@code factors}, and adds it to {@code reports}. */
+  /** Runs each of {@code overloads}, and adds it to {@code reports}. */
   void runOverloads(
-      Maximum maximum, List<Double> factors, TrialWatchdog watchdog, ArrayNode reports) {
+      Maximum maximum, List<Overload> overloads, TrialWatchdog watchdog, ArrayNode reports) {
     TrialReport highest = maximum.report;
     long seed = maximum.workload.seed();
-    for (double factor : factors) {
-      Overload overload = new Overload(factor);
+    for (Overload overload : overloads) {
       Workload workload =
           maximum.workload.withSchedule(
-              ++seed, 0, Overload.LOAD_SECONDS + Overload.MAX_DRAIN_SECONDS, List.of());
+              ++seed, 0, overload.loadSeconds() + Overload.MAX_DRAIN_SECONDS, List.of());
       watchdog.watchTrial(workload);
       TrialReport trial =
           runTrial(
               workload,
               0,
               overload::shapeRate,
-              measurements -> endAfterBacklog(measurements, highest));
+              measurements -> endAfterBacklog(overload, measurements, highest));
       if (trial != null && highest != null) {
         ObjectNode report = overload.toJson(trial, highest);
         reports.add(report);
         environment.log().println("Overload: " + report);
       }
-      addGeneratorProblems("the overload of factor " + factor, trial);
+      addGeneratorProblems("the overload of factor " + overload.factor(), trial);
     }
   }
 
-  private void endAfterBacklog(Measurements measurements, @Nullable TrialReport highest) {
+  private void endAfterBacklog(
+      Overload overload, Measurements measurements, @Nullable TrialReport highest) {
     int startSecond = measurements.getWindow().startSecond();
     int endSecond = startSecond + measurements.getWindow().durationSeconds();
     if (timeline != null && highest != null) {
-      int second = startSecond + Overload.LOAD_SECONDS;
+      int second = startSecond + overload.loadSeconds();
       while (second < endSecond
           && !Overload.isBacklogGone(timeline.awaitRows(startSecond, second), highest)) {
         second++;

@@ -13,7 +13,7 @@ class BenchCommandTest {
   @CsvSource({
     "--scale=0, --scale is 0.0",
     "--servers=-1, --servers is -1",
-    "--overload=2, --overload needs --find-max",
+    "--overload-duration=1, --overload-duration is 1",
     "--find-max --overload=0.5, --overload has 0.5",
     "--duration=0, duration_seconds is 0",
     "--generator-index=1, --generator-addresses has 0 entries",

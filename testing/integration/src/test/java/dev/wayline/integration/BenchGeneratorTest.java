@@ -1,9 +1,12 @@
 package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.common.math.Stats;
 import dev.wayline.bench.BenchCommand;
 import dev.wayline.cluster.ProcessPause;
 import java.io.IOException;
@@ -17,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Disturbs a generator, which therefore runs in a process of its own. */
+/** Runs the bench in a process of its own, so that a test can disturb its generator. */
 class BenchGeneratorTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path outputDirectory;
@@ -60,6 +63,46 @@ class BenchGeneratorTest {
     assertThat(process.waitFor()).as(readLog()).isEqualTo(4);
     assertThat(readLog()).contains("A trial has not ended 0 s after its schedule");
     assertThat(outputDirectory.resolve("generator-0-threads.txt")).content().contains("bench-main");
+  }
+
+  @Test
+  void overloadIsOfferedAndReported() throws Exception {
+    Process process = startBench("--duration=4", "--overload=3", "--overload-duration=4");
+
+    // On a busy machine the generator can be limited.
+    assertThat(process.waitFor()).as(readLog()).isIn(0, 3);
+    JsonNode report = new ObjectMapper().readTree(outputDirectory.resolve("report.json").toFile());
+    assertThat(report.get("violations").asLong()).isZero();
+    assertThat(report.get("overloads")).hasSize(1);
+    JsonNode overload = report.at("/overloads/0");
+    assertThat(overload.get("factor").asDouble()).isEqualTo(3);
+    assertThat(overload.get("goodput_fraction").asDouble())
+        .isCloseTo(
+            Math.min(
+                computeRatio(overload, report, "cycles_per_second"),
+                computeRatio(overload, report, "messages_per_second")),
+            withinPercentage(2));
+    for (String field : List.of("interrupted_jobs", "failed_calls", "drain_ms")) {
+      assertThat(overload.get(field).isNumber()).as(field).isTrue();
+    }
+    // The schedule is the generator's, whatever the servers' speed.
+    List<Integer> offeredCounts = readMeasuredColumn("messages_offered");
+    assertThat(
+            Stats.meanOf(offeredCounts.subList(4, 8)) / Stats.meanOf(offeredCounts.subList(0, 4)))
+        .isBetween(2.0, 4.0);
+  }
+
+  private static double computeRatio(JsonNode dividend, JsonNode divisor, String field) {
+    return dividend.get(field).asDouble() / divisor.get(field).asDouble();
+  }
+
+  private List<Integer> readMeasuredColumn(String column) throws IOException {
+    List<String> lines = Files.readAllLines(outputDirectory.resolve("timeline.csv"));
+    int index = Splitter.on(',').splitToList(lines.getFirst()).indexOf(column);
+    return lines.stream()
+        .filter(line -> line.contains(",measure,"))
+        .map(line -> (int) Double.parseDouble(Splitter.on(',').splitToList(line).get(index)))
+        .toList();
   }
 
   private Process startBench(String... flags) throws IOException {

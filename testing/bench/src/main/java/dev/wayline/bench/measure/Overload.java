@@ -8,18 +8,16 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 
 /**
- * The rates and figures of a trial that offers {@code factor} times the highest rate, and then half
- * of the highest rate until its backlog is gone.
+ * The rates and figures of a trial that offers {@code factor} times the highest rate for {@code
+ * loadSeconds}, and then half of the highest rate until its backlog is gone.
  */
-public record Overload(double factor) {
-  public static final int LOAD_SECONDS = 40;
+public record Overload(double factor, int loadSeconds) {
   public static final int MAX_DRAIN_SECONDS = 300;
-  private static final int GOODPUT_SECONDS = 20;
 
   /** Returns the steps to offer in place of {@code highestRate}. */
   public List<RateStep> shapeRate(List<RateStep> highestRate) {
     double peak = highestRate.stream().mapToDouble(RateStep::cyclesPerSecond).max().orElseThrow();
-    return List.of(new RateStep(0, peak * factor), new RateStep(LOAD_SECONDS, peak / 2));
+    return List.of(new RateStep(0, peak * factor), new RateStep(loadSeconds, peak / 2));
   }
 
   /**
@@ -49,7 +47,7 @@ public record Overload(double factor) {
                 "generator_paused_fraction",
                 "generator_delay_p90_ms",
                 "client_extra_latency_mean_ms");
-    Rows last = trial.getRows().selectRange(LOAD_SECONDS - GOODPUT_SECONDS, LOAD_SECONDS);
+    Rows last = trial.getRows().selectRange(loadSeconds / 2, loadSeconds);
     putFigure(report, "factor", factor);
     putFigure(report, "cycles_per_second", last.getMean(Counter.CYCLES));
     putFigure(report, "messages_per_second", last.getMean(Counter.MESSAGES_ACKNOWLEDGED));
@@ -69,10 +67,10 @@ public record Overload(double factor) {
   }
 
   /** Returns NaN if the backlog outlasts {@code rows}. */
-  private static double computeDrainMillis(Rows rows, TrialReport highest) {
-    for (int second = LOAD_SECONDS; second <= rows.rows().size(); second++) {
+  private double computeDrainMillis(Rows rows, TrialReport highest) {
+    for (int second = loadSeconds; second <= rows.rows().size(); second++) {
       if (isBacklogGone(rows.selectRange(0, second), highest)) {
-        return (second - LOAD_SECONDS) * 1000.0;
+        return (second - loadSeconds) * 1000.0;
       }
     }
     return Double.NaN;

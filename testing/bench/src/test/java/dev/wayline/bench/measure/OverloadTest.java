@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
-  private final Overload overload = new Overload(3);
+  private final Overload overload = new Overload(3, 40);
   private final TrialReport highest =
       createTrial(Collections.nCopies(60, createRow(100, 500, 500, 0)));
 
