@@ -1,6 +1,7 @@
 package dev.wayline.client;
 
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.Response;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,17 +48,27 @@ final class EnqueueWindows {
     }
   }
 
-  void endCall(RetryingCall call, boolean hasSucceeded) {
+  /** Lets the response to one attempt of {@code call} adjust its window. */
+  void recordResponse(RetryingCall call, Response response) {
     Window window = windowsByQueue.get(getQueue(call));
-    Integer concurrency = window == null ? null : window.openCalls.remove(call);
-    if (window == null || concurrency == null) {
+    Integer startConcurrency = window == null ? null : window.openCalls.get(call);
+    if (window == null || startConcurrency == null) {
+      return;
+    }
+    if (response.getEnqueue().getIsCongested()
+        || response.getFailure().getCode() == FailureCode.OVERLOADED) {
+      window.limit.recordCongestion(Math.max(startConcurrency, window.openCalls.size()));
+    } else if (response.hasEnqueue()) {
+      window.limit.recordSuccess(!window.waitingCalls.isEmpty());
+    }
+  }
+
+  void endCall(RetryingCall call) {
+    Window window = windowsByQueue.get(getQueue(call));
+    if (window == null || window.openCalls.remove(call) == null) {
       return;
     }
     long nowNanos = System.nanoTime();
-    if (hasSucceeded) {
-      window.limit.recordLatency(
-          (nowNanos - call.getSentNanos()) / 1e6, concurrency, !window.waitingCalls.isEmpty());
-    }
     while (!window.isFull() && !window.waitingCalls.isEmpty()) {
       RetryingCall next = window.waitingCalls.iterator().next();
       if (!tryRefuseOverdue(window, next, nowNanos)) {

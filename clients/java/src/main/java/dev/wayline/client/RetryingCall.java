@@ -246,6 +246,7 @@ final class RetryingCall implements Call {
     connection = null;
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> observer.onReceived(ended, response));
+    dispatcher.enqueueWindows.recordResponse(this, response);
     Failure failure = response.getFailure();
     if (attemptCount > 1 && !response.hasFailure()) {
       dispatcher.budget.recordSuccessfulRetry();
@@ -429,7 +430,7 @@ final class RetryingCall implements Call {
       dispatcher.partitionCounts.recordCount(
           request.getEnqueue().getQueue(), response.getEnqueue().getPartitionCount());
     }
-    dispatcher.enqueueWindows.endCall(this, !response.hasFailure());
+    dispatcher.enqueueWindows.endCall(this);
     runCallback(
         () ->
             callback.accept(

@@ -22,12 +22,13 @@ final class EnqueueWindowsTest extends ClientTestBase {
 
   private ExchangeClient client;
   private OpenCall openCall;
+  private Future<Reply> lastReply;
 
   @BeforeEach
   void fillWindow() throws InterruptedException {
     client = createClient().getExchangeClient();
     for (int count = 0; count < INITIAL_LIMIT; count++) {
-      client.send(REQUEST, reply -> {});
+      lastReply = client.send(REQUEST);
     }
     // A round trip for each call could outlast the first call's attempt, which would be retried.
     for (int count = 0; count < INITIAL_LIMIT; count++) {
@@ -45,6 +46,18 @@ final class EnqueueWindowsTest extends ClientTestBase {
         Response.newBuilder().setEnqueue(EnqueueResponse.newBuilder().setPartitionCount(7)));
 
     assertThat(server.takeCall().request().getEnqueue().getPartitionCount()).isEqualTo(7);
+  }
+
+  @Test
+  void congestedResponseFreesNoSlot() throws Exception {
+    client.send(REQUEST, reply -> {});
+    openCall.sendResponse(
+        Response.newBuilder().setEnqueue(EnqueueResponse.newBuilder().setIsCongested(true)));
+    lastReply.get();
+
+    client.send(createEnqueue("other"), reply -> {});
+
+    assertThat(server.takeCall().request().getEnqueue().getQueue()).isEqualTo("other");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.wayline.core.admission;
 
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.proto.Command;
@@ -9,16 +11,14 @@ import dev.wayline.core.proto.RootRef;
 /**
  * How a waiting call competes for a resource.
  *
- * @param isPoll whether it is a dequeue that is new work
  * @param flow calls with equal values keep their order, and different flows take turns
  * @param cost the part of its flow's turn that the call uses
  * @param maxDelayMillis the time from the call's arrival after which it must not start
  */
-public record AdmissionClass(
-    Priority priority, boolean isPoll, Object flow, int cost, long maxDelayMillis) {
+public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMillis) {
   /** The demand of a transfer that has started. All are one flow, and have their own timeouts. */
   public static final AdmissionClass TRANSFER =
-      new AdmissionClass(Priority.URGENT, false, "transfer", 1, Long.MAX_VALUE);
+      new AdmissionClass(Kind.ENDS_WORK, "transfer", 1, Long.MAX_VALUE);
 
   private static final int COMMAND_COST = 1;
 
@@ -31,11 +31,22 @@ public record AdmissionClass(
    */
   private static final int JOB_COST = 8;
 
-  private static final int BYTES_PER_COST = 1024;
+  private static final int BYTES_PER_COST = 4096;
   private static final int MAX_DATA_COST = 1024;
 
   /** With less of its timeout left, a call would often be applied and end as OUTCOME_UNKNOWN. */
   private static final long COMMIT_RESERVE_MILLIS = 3000;
+
+  /** What a call does to the amount of work in progress. */
+  public enum Kind {
+    ENDS_WORK,
+    /** A completion with {@code next}. If it went first, jobs would outrun their follow-ups. */
+    REPLACES_WORK,
+    STARTS_WORK,
+    /** Its producer can wait, and so is told to. */
+    ENQUEUE,
+    POLL
+  }
 
   private record Flow(Enum<?> operation, long tenantHash) {}
 
@@ -49,11 +60,35 @@ public record AdmissionClass(
           default -> "";
         };
     return new AdmissionClass(
-        Priorities.getPriority(request),
-        request.hasDequeue(),
+        request.getComplete().hasNext()
+            ? Kind.REPLACES_WORK
+            : getKind(Priorities.getPriority(request), request.hasEnqueue(), request.hasDequeue()),
         new Flow(request.getOperationCase(), tenant.hashCode()),
-        REQUEST_COST + getDataCost(request.getSerializedSize()),
+        REQUEST_COST * Math.max(1, countTasks(request.getEnqueue()))
+            + getDataCost(request.getSerializedSize()),
         getMaxDelayMillis(request.getTimeoutMs()));
+  }
+
+  /**
+   * Each task costs as much as its completion will, so that a saturated loop accepts tasks about as
+   * fast as it completes them, in batches of any size.
+   */
+  private static int countTasks(EnqueueRequest enqueue) {
+    int taskCount = 0;
+    for (NewMessage message : enqueue.getMessagesList()) {
+      taskCount += message.getKey().isEmpty() ? 0 : 1;
+    }
+    return taskCount;
+  }
+
+  private static Kind getKind(Priority priority, boolean isEnqueue, boolean isDequeue) {
+    if (priority != Priority.NORMAL) {
+      return Kind.ENDS_WORK;
+    }
+    if (isEnqueue) {
+      return Kind.ENQUEUE;
+    }
+    return isDequeue ? Kind.POLL : Kind.STARTS_WORK;
   }
 
   public static AdmissionClass ofCommand(Command command) {
@@ -73,8 +108,7 @@ public record AdmissionClass(
     }
     int timeoutMillis = command.getTimeoutMs();
     return new AdmissionClass(
-        priority,
-        priority == Priority.NORMAL && command.hasDequeue(),
+        getKind(priority, command.hasEnqueue(), command.hasDequeue()),
         flow,
         (command.hasAcquireTask() || command.hasProbeTask() ? JOB_COST : COMMAND_COST)
             + getDataCost(command.getSerializedSize()),
@@ -82,7 +116,7 @@ public record AdmissionClass(
   }
 
   boolean isNewWork() {
-    return priority == Priority.NORMAL && !isPoll;
+    return kind == Kind.ENQUEUE || kind == Kind.STARTS_WORK;
   }
 
   /** Returns the same value for an enqueue's request and for its command. */

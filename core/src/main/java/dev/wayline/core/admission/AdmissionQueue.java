@@ -1,11 +1,11 @@
 package dev.wayline.core.admission;
 
-import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -15,6 +15,14 @@ import java.util.function.BooleanSupplier;
  */
 public final class AdmissionQueue {
   private static final long POLL_INTERVAL_MILLIS = 2;
+
+  /** Below the Python library's first attempt timeout, after which it would send a second copy. */
+  private static final int MAX_ENQUEUE_WAIT_MILLIS = 2000;
+
+  private static final int MIN_RETRY_DELAY_MILLIS = 1000;
+
+  /** Leaves three attempts within the libraries' default timeout. */
+  private static final int MAX_RETRY_DELAY_MILLIS = 12_000;
 
   private final Loop loop;
   private final Counters counters;
@@ -70,6 +78,35 @@ public final class AdmissionQueue {
         .addLast(new TimedCall(admissionClass, tryStart, timeoutMillis, onTimeout));
   }
 
+  /**
+   * Returns a {@code retry_after_ms} if a new call is an enqueue that would wait too long, and must
+   * be refused now. Refused calls are told to return one after another, as fast as their flow
+   * advances, so that few are refused twice.
+   */
+  public OptionalInt tryDeferCall(AdmissionClass admissionClass) {
+    FairQueue.Flow<WaitingCall> flow =
+        admissionClass.kind() == AdmissionClass.Kind.ENQUEUE
+            ? normalCalls.calls.findFlow(admissionClass.flow())
+            : null;
+    if (flow == null) {
+      return OptionalInt.empty();
+    }
+    // The first call's wait shows the flow's rate, unless it is as short as a pause of the loop.
+    long nowMillis = loop.getMonotonicMillis();
+    long waitedMillis = nowMillis - flow.getFirst().queuedMillis;
+    double millisPerCost = (double) waitedMillis / flow.getFirst().initialFlowCost;
+    if (waitedMillis < MAX_ENQUEUE_WAIT_MILLIS / 2
+        || millisPerCost * flow.getTotalCost() <= MAX_ENQUEUE_WAIT_MILLIS) {
+      return OptionalInt.empty();
+    }
+    flow.lastRetryMillis =
+        Math.clamp(
+            flow.lastRetryMillis + millisPerCost * admissionClass.cost(),
+            (double) nowMillis + MIN_RETRY_DELAY_MILLIS,
+            (double) nowMillis + MAX_RETRY_DELAY_MILLIS);
+    return OptionalInt.of((int) (flow.lastRetryMillis - nowMillis));
+  }
+
   /** Starts a call at once if none is waiting. Otherwise it queues the call and polls. */
   public Cancellable submitCall(AdmissionClass admissionClass, BooleanSupplier tryStart) {
     if (isEmpty() && tryStart.getAsBoolean()) {
@@ -111,10 +148,11 @@ public final class AdmissionQueue {
   }
 
   private FairQueue<WaitingCall> getQueue(AdmissionClass admissionClass) {
-    if (admissionClass.priority() != Priority.NORMAL) {
-      return urgentCalls.calls;
-    }
-    return admissionClass.isPoll() ? polls.calls : normalCalls.calls;
+    return switch (admissionClass.kind()) {
+      case ENDS_WORK -> urgentCalls.calls;
+      case REPLACES_WORK, STARTS_WORK, ENQUEUE -> normalCalls.calls;
+      case POLL -> polls.calls;
+    };
   }
 
   private ServiceClass selectClass() {
@@ -143,11 +181,18 @@ public final class AdmissionQueue {
 
   private class WaitingCall implements Cancellable {
     final AdmissionClass admissionClass;
+    final long queuedMillis = loop.getMonotonicMillis();
+
+    /** The cost of this call, and of those that its flow had when it arrived. */
+    final long initialFlowCost;
+
     private final BooleanSupplier tryStart;
 
     WaitingCall(AdmissionClass admissionClass, BooleanSupplier tryStart) {
       this.admissionClass = admissionClass;
       this.tryStart = tryStart;
+      FairQueue.Flow<WaitingCall> flow = getQueue(admissionClass).findFlow(admissionClass.flow());
+      initialFlowCost = (flow == null ? 0 : flow.getTotalCost()) + admissionClass.cost();
     }
 
     /** A call that throws may have been applied, so its timeout must not refuse it later. */
@@ -173,7 +218,6 @@ public final class AdmissionQueue {
 
   /** Only these count as delayed: a long poll without a timeout would have waited anyway. */
   private final class TimedCall extends WaitingCall {
-    private final long queuedMillis = loop.getMonotonicMillis();
     private final Cancellable timer;
 
     TimedCall(

@@ -1,10 +1,15 @@
 package dev.wayline.core.admission;
 
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Loop;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Decides when one loop starts a request or a command. Calls start only during a time slice, and
@@ -13,6 +18,9 @@ import java.util.function.BooleanSupplier;
  * loop that keeps up, the slices overlap and no call waits. See journal/decisions/admission.md.
  */
 public final class CallScheduler {
+  /** An enqueue that starts later than this after its arrival slows its producer. */
+  public static final long CONGESTION_MILLIS = 300;
+
   private static final long SLICE_MILLIS = 20;
 
   /** The cost of the calls that start between two rounds of the loop's other tasks. */
@@ -23,6 +31,9 @@ public final class CallScheduler {
    * steps. In a general overload those would cost goodput. See journal/decisions/tenant-flood.md.
    */
   private static final int FLOOD_DIVISOR = 5;
+
+  private static final Failure REFUSAL =
+      Failures.create(FailureCode.OVERLOADED, "The server lacks CPU time for the request; retry");
 
   private final Loop loop;
   private final Counters counters;
@@ -49,10 +60,15 @@ public final class CallScheduler {
     return !isStartingCalls && !hasWaitingCalls() && loop.getMonotonicMillis() < sliceEndMillis;
   }
 
-  /** Runs {@code start} in its turn, or {@code onTimeout} after the demand's maximum delay. */
+  /** Runs {@code start} in its turn, or {@code refuse} if that is too far away. */
   public void queueCall(
-      AdmissionClass admissionClass, long elapsedMillis, Runnable start, Runnable onTimeout) {
+      AdmissionClass admissionClass, long elapsedMillis, Runnable start, Consumer<Failure> refuse) {
     heavyHitterDetector.recordCall(admissionClass);
+    OptionalInt retryDelayMillis = waitingCalls.tryDeferCall(admissionClass);
+    if (retryDelayMillis.isPresent()) {
+      refuse.accept(REFUSAL.toBuilder().setRetryAfterMs(retryDelayMillis.getAsInt()).build());
+      return;
+    }
     long queuedMillis = loop.getMonotonicMillis();
     BooleanSupplier tryStart =
         () -> {
@@ -62,7 +78,10 @@ public final class CallScheduler {
           return true;
         };
     waitingCalls.addCall(
-        admissionClass, tryStart, admissionClass.maxDelayMillis() - elapsedMillis, onTimeout);
+        admissionClass,
+        tryStart,
+        admissionClass.maxDelayMillis() - elapsedMillis,
+        () -> refuse.accept(REFUSAL));
   }
 
   private boolean hasWaitingCalls() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deficit round robin over flows that are each first in, first out. A flow that needs less than an
@@ -23,9 +24,21 @@ final class FairQueue<T> {
 
   private int elementCount;
 
-  private static final class Flow<T> {
-    final SequencedSet<T> elements = new LinkedHashSet<>();
-    int remainingCost = TURN_COST;
+  static final class Flow<T> {
+    /** When the last element that was refused is due to return. */
+    double lastRetryMillis;
+
+    private final SequencedSet<T> elements = new LinkedHashSet<>();
+    private int remainingCost = TURN_COST;
+    private long totalCost;
+
+    T getFirst() {
+      return elements.getFirst();
+    }
+
+    long getTotalCost() {
+      return totalCost;
+    }
   }
 
   FairQueue(Function<T, AdmissionClass> getAdmissionClass) {
@@ -40,33 +53,41 @@ final class FairQueue<T> {
     return elementCount == 0;
   }
 
-  void addLast(T element) {
-    getFlow(getAdmissionClass.apply(element)).elements.add(element);
-    elementCount++;
+  @Nullable Flow<T> findFlow(Object flowKey) {
+    return flows.get(flowKey);
   }
 
-  /** The queue must not be empty. */
+  void addLast(T element) {
+    countElement(element).elements.add(element);
+  }
+
+  /**
+   * The queue must not be empty. An element saves up its cost before it leaves, because a flow that
+   * is then empty would never repay it.
+   */
   T removeNext() {
-    Map.Entry<Object, Flow<T>> first = requireNonNull(flows.firstEntry());
-    while (first.getValue().remainingCost <= 0) {
-      first.getValue().remainingCost += TURN_COST;
-      flows.putLast(first.getKey(), first.getValue());
-      first = requireNonNull(flows.firstEntry());
+    while (true) {
+      Map.Entry<Object, Flow<T>> first = requireNonNull(flows.firstEntry());
+      Flow<T> flow = first.getValue();
+      T element = flow.elements.getFirst();
+      int cost = getAdmissionClass.apply(element).cost();
+      if (cost <= flow.remainingCost) {
+        flow.remainingCost -= cost;
+        removeElement(element);
+        return element;
+      }
+      flow.remainingCost += TURN_COST;
+      flows.putLast(first.getKey(), flow);
     }
-    T element = first.getValue().elements.getFirst();
-    first.getValue().remainingCost -= getAdmissionClass.apply(element).cost();
-    removeElement(element);
-    return element;
   }
 
   /** Reverts the {@link #removeNext} that returned {@code element}. */
   void restoreNext(T element) {
     AdmissionClass admissionClass = getAdmissionClass.apply(element);
-    Flow<T> flow = getFlow(admissionClass);
+    Flow<T> flow = countElement(element);
+    flow.remainingCost = admissionClass.cost() + (flow.elements.isEmpty() ? 0 : flow.remainingCost);
     flow.elements.addFirst(element);
-    flow.remainingCost = Math.min(TURN_COST, flow.remainingCost + admissionClass.cost());
     flows.putFirst(admissionClass.flow(), flow);
-    elementCount++;
   }
 
   /** Does nothing if {@code element} is not queued. */
@@ -75,13 +96,19 @@ final class FairQueue<T> {
     Flow<T> flow = flows.get(flowKey);
     if (flow != null && flow.elements.remove(element)) {
       elementCount--;
+      flow.totalCost -= getAdmissionClass.apply(element).cost();
       if (flow.elements.isEmpty()) {
         flows.remove(flowKey);
       }
     }
   }
 
-  private Flow<T> getFlow(AdmissionClass admissionClass) {
-    return flows.computeIfAbsent(admissionClass.flow(), _ -> new Flow<>());
+  /** Returns the flow to which the caller must add {@code element}. */
+  private Flow<T> countElement(T element) {
+    AdmissionClass admissionClass = getAdmissionClass.apply(element);
+    Flow<T> flow = flows.computeIfAbsent(admissionClass.flow(), _ -> new Flow<>());
+    flow.totalCost += admissionClass.cost();
+    elementCount++;
+    return flow;
   }
 }

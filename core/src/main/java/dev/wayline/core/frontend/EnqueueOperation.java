@@ -18,6 +18,7 @@ import dev.wayline.core.queue.storage.EnqueuedBatches;
 import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /** The public operation that adds messages to a queue. */
@@ -81,8 +82,7 @@ final class EnqueueOperation {
         sendEnqueue(queue, index, this::sendResponse);
         return;
       }
-      int statedCount = request.getPartitionCount();
-      if (statedCount <= 0 || statedCount >= Math.max(2, queue.entry().getPartitionCount())) {
+      if (getRoutingCount(queue) >= Math.max(2, queue.entry().getPartitionCount())) {
         sendEnqueue(queue, selectFirstPartition(queue), this::sendResponse);
       } else {
         windows.submitEnqueue(
@@ -105,17 +105,25 @@ final class EnqueueOperation {
 
         @Override
         public boolean tryRedirect() {
-          boolean hasGrown = getPartitionCount() > request.getPartitionCount();
-          if (hasGrown) {
-            sendPartitionCount();
+          QueueRoutes newest = directory.getRoutes(request.getQueue());
+          if (newest.entry().getPartitionCount() <= getRoutingCount(queue)) {
+            return false;
           }
-          return hasGrown;
+          if (request.getPartitionCount() != 0) {
+            sendPartitionCount(OptionalInt.empty());
+          } else if (request.getRequestId().isEmpty()) {
+            routeRequest(newest);
+          } else {
+            // Every attempt of this request starts at the same partition.
+            return false;
+          }
+          return true;
         }
       };
     }
 
     /** If all enqueues timed out on a saturated partition, no producer would learn the count. */
-    private void sendPartitionCount() {
+    private void sendPartitionCount(OptionalInt retryDelayMillis) {
       String message =
           "Queue \""
               + request.getQueue()
@@ -125,7 +133,9 @@ final class EnqueueOperation {
       Failure.Builder failure =
           Failures.create(FailureCode.OVERLOADED, message).toBuilder()
               .setPartitionCount(getPartitionCount());
-      if (getPartitionCount() > request.getPartitionCount()) {
+      int statedCount = request.getPartitionCount();
+      retryDelayMillis.ifPresent(failure::setRetryAfterMs);
+      if (statedCount != 0 && getPartitionCount() > statedCount) {
         failure.setRetryAfterMs(REROUTE_DELAY_MILLIS);
       }
       clientRequest.sendFailure(failure.build());
@@ -136,15 +146,19 @@ final class EnqueueOperation {
     }
 
     /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
-    private int selectFirstPartition(QueueRoutes queue) {
-      if (request.getPartitionCount() == 0 && !request.getRequestId().isEmpty()) {
-        return queue.selectInitialPartition(requestHash);
+    private int getRoutingCount(QueueRoutes queue) {
+      if (request.getPartitionCount() != 0) {
+        return UnsignedInts.min(request.getPartitionCount(), queue.getMaxCount());
       }
-      int count =
-          request.getPartitionCount() == 0
-              ? queue.entry().getPartitionCount()
-              : UnsignedInts.min(request.getPartitionCount(), queue.getMaxCount());
-      return queue.selectIndex(count, requestHash, enqueue.getCommonKey());
+      return request.getRequestId().isEmpty()
+          ? queue.entry().getPartitionCount()
+          : queue.entry().getInitialPartitionCount();
+    }
+
+    private int selectFirstPartition(QueueRoutes queue) {
+      return request.getPartitionCount() == 0 && !request.getRequestId().isEmpty()
+          ? queue.selectInitialPartition(requestHash)
+          : queue.selectIndex(getRoutingCount(queue), requestHash, enqueue.getCommonKey());
     }
 
     private void sendEnqueue(QueueRoutes queue, int index, PartitionCaller.Callback callback) {
@@ -171,6 +185,7 @@ final class EnqueueOperation {
       EnqueueResponse.Builder result =
           EnqueueResponse.newBuilder()
               .setPartitionCount(queue.entry().getPartitionCount())
+              .setIsCongested(reply.getIsCongested())
               .addAllDuplicateIndexes(reply.getOutcome().getDuplicateIndexesList());
       for (long sequence :
           UniqueIdRules.listSequences(reply.getOutcome(), request.getMessagesCount())) {

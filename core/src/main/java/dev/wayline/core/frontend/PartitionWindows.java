@@ -10,6 +10,8 @@ import dev.wayline.core.queue.scaling.HeldPollCounts;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
 
 /**
  * Limits the calls that one loop has open on one partition. All clients of a new queue start at
@@ -30,7 +32,7 @@ final class PartitionWindows {
     /** Sends the call, and runs {@code onEnd} when it has its reply. */
     void sendCommand(Runnable onEnd);
 
-    /** Returns whether it will tell the client to use another partition. */
+    /** Returns whether the call, or its client, will use another partition. */
     boolean tryRedirect();
   }
 
@@ -43,19 +45,30 @@ final class PartitionWindows {
     this.totalSlotCount = Math.ceilDiv(2 * storage.config().limits().partitionWorkPerSecond(), 3);
   }
 
-  /** Submits an enqueue that can reach only the first partitions of its queue. */
+  /**
+   * Submits an enqueue that can reach only the first partitions of its queue. {@code refuse} gets
+   * any delay for its retry.
+   */
   void submitEnqueue(
-      ClientRequest clientRequest, QueueRoutes queue, PendingCall enqueue, Runnable onTimeout) {
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      PendingCall enqueue,
+      Consumer<OptionalInt> refuse) {
     Window window = getWindow(queue, 0, /* isForPolls= */ false);
     if (window.hasFreeSlot()) {
       window.sendCall(enqueue);
     } else if (!enqueue.tryRedirect()) {
       AdmissionClass admissionClass = clientRequest.createAdmissionClass();
+      OptionalInt retryDelayMillis = window.waitingCalls.tryDeferCall(admissionClass);
+      if (retryDelayMillis.isPresent()) {
+        refuse.accept(retryDelayMillis);
+        return;
+      }
       window.waitingCalls.addCall(
           admissionClass,
           () -> window.tryStart(enqueue),
           admissionClass.maxDelayMillis() - clientRequest.getElapsedMillis(),
-          onTimeout);
+          () -> refuse.accept(OptionalInt.empty()));
     }
   }
 

@@ -30,13 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Service} of one loop. It refuses every call until the bucket has been opened. */
 final class LoopService implements Service {
-  private static final Response ADMISSION_TIMEOUT =
-      Response.newBuilder()
-          .setFailure(
-              Failures.create(
-                  FailureCode.OVERLOADED, "The request waited too long for CPU time; retry"))
-          .build();
-
   private Response refusal = createRefusal("The server has not opened its bucket yet; retry");
   private @Nullable Handlers handlers;
   private boolean isRefusing;
@@ -127,7 +120,7 @@ final class LoopService implements Service {
         AdmissionClass.ofRequest(request),
         nowMillis - startMillis,
         () -> handle.setDelegate(handlers.startRequest(request, startMillis, callback)),
-        () -> callback.accept(ADMISSION_TIMEOUT));
+        failure -> callback.accept(Response.newBuilder().setFailure(failure).build()));
     return Cancellable.fromListener(handle::cancelWithReason);
   }
 

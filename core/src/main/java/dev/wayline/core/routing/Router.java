@@ -277,7 +277,7 @@ public final class Router implements CommandSender {
           AdmissionClass.ofCommand(call.getCommand()),
           call.getMillisUntil(loop.getMonotonicMillis()),
           () -> submitCall(call),
-          () -> call.sendFailure(FailureCode.OVERLOADED, "waited too long for CPU time"));
+          call::sendFailure);
     }
   }
 
@@ -293,6 +293,10 @@ public final class Router implements CommandSender {
       call.sendFailure(FailureCode.UNAVAILABLE, "needs the store, which does not answer");
 
     } else {
+      if (call.getCommand().hasEnqueue()
+          && call.getMillisUntil(loop.getMonotonicMillis()) > CallScheduler.CONGESTION_MILLIS) {
+        call.markCongested();
+      }
       next.accept(call);
     }
   }

@@ -44,6 +44,7 @@ public final class Call implements CallView {
 
   private boolean isAnswered;
   private boolean isFinished;
+  private boolean isCongested;
   private int holdCount;
   private @Nullable Reply heldReply;
 
@@ -279,6 +280,11 @@ public final class Call implements CallView {
     clearWaitListener();
   }
 
+  /** Makes the reply tell the producer to reduce its concurrency. */
+  public void markCongested() {
+    isCongested = true;
+  }
+
   /** Prepares the call for the next owner of its root. */
   void resetRoute() {
     // Its sender cannot abandon a call without wait_ms. With unlimited resets, each copy that the
@@ -317,7 +323,7 @@ public final class Call implements CallView {
       replyMemory.releaseAll();
     }
     onFinish.run();
-    callback.accept(reply);
+    callback.accept(isCongested ? reply.toBuilder().setIsCongested(true).build() : reply);
   }
 
   /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */

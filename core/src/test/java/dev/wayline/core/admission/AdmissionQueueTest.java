@@ -3,7 +3,6 @@ package dev.wayline.core.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.objectstore.ScriptedStore;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** Each call takes one of {@code permitCount} permits. */
 class AdmissionQueueTest {
   private static final AdmissionClass ADMISSION_CLASS =
-      new AdmissionClass(Priority.NORMAL, false, "flow", 1, 0);
+      new AdmissionClass(AdmissionClass.Kind.STARTS_WORK, "flow", 1, 0);
 
   private final ScriptedStore loop = new ScriptedStore();
   private final AdmissionQueue queue = new AdmissionQueue(loop, new Counters());

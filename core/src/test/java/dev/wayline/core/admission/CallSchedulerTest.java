@@ -1,11 +1,17 @@
 package dev.wayline.core.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.objectstore.ScriptedStore;
 import dev.wayline.core.proto.Command;
@@ -16,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each call takes one millisecond of the loop's time. */
 class CallSchedulerTest {
@@ -24,9 +31,18 @@ class CallSchedulerTest {
   private static final Request ACK =
       Request.newBuilder().setAck(AckRequest.getDefaultInstance()).build();
 
+  private static final Request COMPLETE_WITH_NEXT =
+      Request.newBuilder()
+          .setComplete(
+              CompleteRequest.newBuilder()
+                  .setQueue("queue")
+                  .setNext(NextMessages.getDefaultInstance()))
+          .build();
+
   private final ScriptedStore loop = new ScriptedStore();
   private final CallScheduler scheduler = new CallScheduler(loop, new Counters());
   private final List<String> events = new ArrayList<>();
+  private final List<Failure> refusals = new ArrayList<>();
 
   @Test
   void loopThatKeepsUpDelaysNoCall() {
@@ -97,6 +113,52 @@ class CallSchedulerTest {
   }
 
   @Test
+  void enqueueThatWouldWaitLongIsRefusedAtOnce() {
+    submitRequests("enqueue", createEnqueue("flooded"), 5000);
+    loop.runForMillis(1500);
+
+    submitRequests("late", createEnqueue("flooded"), 20_000);
+    assertThat(refusals).hasSize(20_000);
+    // The calls return at the flow's rate of one a millisecond.
+    assertThat(refusals.getFirst().getRetryAfterMs()).isEqualTo(1000);
+    assertThat(refusals.get(3000).getRetryAfterMs()).isBetween(3700, 4300);
+    assertThat(refusals.getLast().getRetryAfterMs()).isEqualTo(12_000);
+
+    submitRequests("other", createEnqueue("other"), 1);
+    loop.runForMillis(2500);
+    submitRequests("timely", createEnqueue("flooded"), 1);
+    loop.runForMillis(5000);
+    assertThat(refusals).hasSize(20_000);
+    assertThat(events).contains("other", "timely");
+  }
+
+  @Test
+  void acknowledgementsOvertakeCompletionsThatStartAJob() {
+    submitRequests("complete", COMPLETE_WITH_NEXT, 1000);
+    events.clear();
+    submitRequests("ack", ACK, 1000);
+    loop.runForMillis(5000);
+
+    assertThat(Collections.frequency(events.subList(0, 1000), "ack")).isBetween(700, 850);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 200})
+  void tasksAreAcceptedAsFastAsTheyAreCompleted(int batchSize) {
+    var enqueue = EnqueueRequest.newBuilder().setQueue("queue");
+    enqueue.addAllMessages(
+        Collections.nCopies(batchSize, NewMessage.newBuilder().setKey("key").build()));
+    submitRequests("complete", COMPLETE_WITH_NEXT, 2000);
+    events.clear();
+    submitRequests("enqueue", Request.newBuilder().setEnqueue(enqueue).build(), 2000 / batchSize);
+    loop.runForMillis(5000);
+
+    List<String> firstEvents = events.subList(0, 1100);
+    assertThat(batchSize * Collections.frequency(firstEvents, "enqueue"))
+        .isCloseTo(Collections.frequency(firstEvents, "complete"), withinPercentage(20));
+  }
+
+  @Test
   void nextDequeueStaysBehindItsCompletion() {
     RootRef shard = RootRef.newBuilder().setKind(RootRef.Kind.SHARD).build();
     Command.Builder complete = Command.newBuilder().setRoot(shard).setTimeoutMs(10_000);
@@ -105,8 +167,8 @@ class CallSchedulerTest {
     complete.setKey("key").setComplete(Command.Complete.getDefaultInstance());
     next.getQueueBuilder().setName("queue");
     for (int index = 0; index < 500; index++) {
-      submitCall("c", AdmissionClass.ofCommand(complete.build()));
-      submitCall("n", AdmissionClass.ofCommand(next.build()));
+      submitCall("c", Priority.URGENT, AdmissionClass.ofCommand(complete.build()));
+      submitCall("n", Priority.URGENT, AdmissionClass.ofCommand(next.build()));
     }
 
     loop.runForMillis(5000);
@@ -120,20 +182,27 @@ class CallSchedulerTest {
 
   private void submitRequests(String name, Request request, int count) {
     for (int index = 0; index < count; index++) {
-      submitCall(name, AdmissionClass.ofRequest(request));
+      submitCall(name, Priorities.getPriority(request), AdmissionClass.ofRequest(request));
     }
   }
 
-  private void submitCall(String name, AdmissionClass admissionClass) {
+  private void submitCall(String name, Priority priority, AdmissionClass admissionClass) {
     Runnable start =
         () -> {
           events.add(name);
           loop.spendMillis(1);
         };
-    if (scheduler.tryStartCall(admissionClass.priority())) {
+    if (scheduler.tryStartCall(priority)) {
       start.run();
     } else {
-      scheduler.queueCall(admissionClass, 0, start, () -> events.add("timeout"));
+      scheduler.queueCall(
+          admissionClass,
+          0,
+          start,
+          failure -> {
+            events.add("timeout");
+            refusals.add(failure);
+          });
     }
   }
 }

@@ -39,6 +39,7 @@ public final class JobCycleModel {
   private final RandomSource random;
   private final ModelClient client;
   private final ModelProducer producer;
+  private final List<PacedProducer> pacedProducers;
   private final double[] queueWeights =
       IntStream.rangeClosed(1, FOLLOW_UP_QUEUE_COUNT).mapToDouble(rank -> 1.0 / rank).toArray();
   private final double totalWeight = Arrays.stream(queueWeights).sum();
@@ -51,6 +52,10 @@ public final class JobCycleModel {
     simulation = createSimulation(options, random);
     client = new ModelClient(simulation);
     producer = new ModelProducer(client, TASK_QUEUE);
+    pacedProducers =
+        Stream.generate(() -> new PacedProducer(client, TASK_QUEUE, options.minWindowSize))
+            .limit(options.producerCount)
+            .toList();
     client.scheduler.runForMillis(15_000);
     simulation.cluster.getStore().setFaults(Faults.TYPICAL.withHistory(5000));
     options.pipeline.prepareQueue(simulation.clients, TASK_QUEUE);
@@ -164,6 +169,8 @@ public final class JobCycleModel {
         this::enqueueBatch);
     if (options.isFanOut) {
       new ModelProducer(client, PARENT_QUEUE).enqueueMessages(drawTasks(1), () -> {});
+    } else if (!pacedProducers.isEmpty()) {
+      random.drawElement(pacedProducers).enqueueMessages(drawTasks(taskCount));
     } else {
       ModelProducer sender = taskCount == 1 ? producer : new ModelProducer(client, TASK_QUEUE);
       sender.enqueueMessages(drawTasks(taskCount), () -> {});

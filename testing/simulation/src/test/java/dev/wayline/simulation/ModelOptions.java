@@ -48,6 +48,16 @@ final class ModelOptions {
   @Option(names = "--enqueue-batch", description = "Above 1, each call is a new client's first.")
   int enqueueBatchSize = 1;
 
+  @Option(
+      names = "--producers",
+      description = "Clients with windows. With 0, nothing paces enqueues.")
+  int producerCount;
+
+  @Option(
+      names = "--min-window",
+      description = "Of each producer. The Java library of 0.4.0 has 64.")
+  int minWindowSize = 1;
+
   @Option(names = "--fan-out", description = "Each batch arrives as one completion's follow-ups.")
   boolean isFanOut;
 

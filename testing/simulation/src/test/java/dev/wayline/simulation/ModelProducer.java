@@ -16,9 +16,16 @@ import java.util.function.Function;
 final class ModelProducer {
   private final ModelClient client;
   private final String queue;
+  private final Consumer<Response> observer;
   private int partitionCount = 1;
 
   ModelProducer(ModelClient client, String queue) {
+    this(client, queue, _ -> {});
+  }
+
+  /** {@code observer} gets the response to each first attempt. */
+  ModelProducer(ModelClient client, String queue, Consumer<Response> observer) {
+    this.observer = observer;
     this.client = client;
     this.queue = queue;
   }
@@ -36,11 +43,13 @@ final class ModelProducer {
         response -> {
           verify(response.hasEnqueue(), "An enqueue failed: %s", response);
           partitionCount = response.getEnqueue().getPartitionCount();
+          client.figures.countCall("ENQUEUED");
           onSuccess.run();
         };
     client.sendAttempt(
         createAttempt.apply(true).build(),
         response -> {
+          observer.accept(response);
           Failure failure = response.getFailure();
           if (!response.hasFailure()) {
             onResult.accept(response);

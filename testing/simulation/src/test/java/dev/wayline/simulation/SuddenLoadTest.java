@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All clients of a new queue start at its first partition, which has one loop. */
 final class SuddenLoadTest {
@@ -103,6 +104,31 @@ final class SuddenLoadTest {
         .filteredOn(Response::hasFailure)
         .isNotEmpty()
         .allMatch(response -> response.getFailure().getPartitionCount() > 1);
+  }
+
+  /** Plain HTTP clients send no {@code partition_count}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void enqueuesWithoutAPartitionCountWaitForASlot(boolean hasRequestId) {
+    ScriptedCluster script = new ScriptedCluster(Layout.PACKED);
+    script.enqueueMessage("");
+    script.scheduler.runForMillis(3000);
+    for (int index = 0; index < CALL_COUNT; index++) {
+      var enqueue =
+          EnqueueRequest.newBuilder().setQueue(QUEUE).addMessages(script.createMessage(""));
+      enqueue.setRequestId(hasRequestId ? "enqueue" + index : "");
+      script.startUnrecorded(Request.newBuilder().setEnqueue(enqueue), responses::add);
+    }
+    script.measureMillisUntil(() -> !responses.isEmpty());
+    assertThat(script.cluster.sumCounter(Counter.COMMANDS)).isLessThan(20_000);
+
+    script.measureMillisUntil(() -> responses.size() == CALL_COUNT);
+    long acceptedCount = responses.stream().filter(Response::hasEnqueue).count();
+    assertThat(acceptedCount).isGreaterThan(CALL_COUNT / 2);
+    assertThat(responses)
+        .filteredOn(Response::hasFailure)
+        .allMatch(response -> response.getFailure().getCode() == FailureCode.OVERLOADED);
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(1 + acceptedCount);
   }
 
   private void runEnqueuesOfNewProducers(ScriptedCluster script) {
