@@ -1,5 +1,6 @@
 """The one layer that retries: failover, request IDs, backoff and unknown outcomes."""
 
+import functools
 import itertools
 import json
 import math
@@ -14,6 +15,7 @@ from typing import Protocol, TypeVar
 from ._background import run_cleanup
 from ._cancellation import check_cancellation, is_call_cancelled
 from ._clock import jitter, read_clock
+from ._enqueue_windows import EnqueueWindows, Slot
 from ._errors import (
     DeniedOutcomeUnknownError,
     InvalidRequestError,
@@ -95,6 +97,8 @@ class Request:
     record_attempt: Callable[[str, Json], None] | None = None
     # Runs before each attempt and each chunk of its body, and ends the call by raising.
     check_abort: Callable[[], None] | None = None
+    # Runs after each attempt that was refused with OVERLOADED.
+    record_overload: Callable[[], None] | None = None
 
 
 def compute_attempt_timeout(ttl: float) -> float:
@@ -155,6 +159,7 @@ class Caller:
         # Each process has its own order of preference, so a failed server's clients spread out.
         jitter.shuffle(self._endpoints)
         self._budget = RetryBudget()
+        self._enqueue_windows = EnqueueWindows()
 
     def close(self) -> None:
         self.is_closed = True
@@ -163,6 +168,35 @@ class Caller:
 
     def call_json(self, request: Request) -> Json:
         return self.send_request(request, Response.read_json)[0]
+
+    def call_enqueue(self, request: Request) -> Json:
+        """Waits for a slot in the queue's window first, which counts toward the timeout."""
+
+        def check_abort() -> None:
+            check_cancellation()
+            if self.is_closed:
+                raise ValueError("the client is closed")
+
+        windows = self._enqueue_windows
+        deadline = read_clock() + self._timeout
+        slot = Slot(request.path, deadline)
+        try:
+            # With under a quarter of its timeout left, a call would often end as unknown.
+            if not windows.acquire_slot(slot, deadline - self._timeout / 4, check_abort):
+                message = f"POST {request.path} timed out behind other enqueues of this client"
+                error = UnavailableError(message, "OVERLOADED")
+                if request.request_id:  # The application may be repeating an unknown call.
+                    raise _create_unknown_error(request, {"request_id": request.request_id}, error)
+                raise error
+            record_overload = functools.partial(windows.record_response, slot, is_congested=True)
+            response = self.call_json(
+                replace(request, deadline=deadline, record_overload=record_overload)
+            )
+            windows.record_response(slot, bool(response.get("is_congested")))
+        finally:
+            windows.release_slot(slot)
+        self.partition_counts.record_count(request.path, response.get("partition_count") or 1)
+        return response
 
     def call_timed(self, request: Request) -> tuple[Json, float]:
         return self.send_request(request, Response.read_json)
@@ -299,6 +333,8 @@ class Caller:
                     self._certificate_refusal_count = 0
                 if cluster_time_ms := failure.cluster_time_ms:
                     self._cluster_clock.record_sample(cluster_time_ms, sent_at)
+                if error.code == "OVERLOADED" and request.record_overload:
+                    request.record_overload()
                 if failure.partition_count:
                     self.partition_counts.record_count(request.path, failure.partition_count)
                 if isinstance(failure.__cause__, TimeoutError):
@@ -400,7 +436,7 @@ class Caller:
             _MAX_RENEWAL_BACKOFF if request.is_renewal else _MAX_BACKOFF, request.attempt_timeout
         )
         backoff = min(_FIRST_BACKOFF * 2 ** min(attempt_count - 1, 16), max_backoff)
-        delay = retry_after + jitter.uniform(0, max(backoff, retry_after))
+        delay = retry_after + jitter.uniform(0, max(backoff, min(retry_after, _MAX_BACKOFF)))
         while read_clock() + delay < deadline:
             time.sleep(delay)
             if _is_stopped(request):

@@ -109,10 +109,7 @@ class Queue:
         # The count routes the request, so it is part of the ID. `Caller` sets both for a new ID.
         fields["partition_count"] = parse_partition_count(request_id or "")
         request = Request("POST", f"{self._path}/enqueue", fields, request_id=request_id)
-        response = self._caller.call_json(request)
-        partition_count = response.get("partition_count") or 1
-        self._caller.partition_counts.record_count(request.path, partition_count)
-        return parse_message_ids(response)
+        return parse_message_ids(self._caller.call_enqueue(request))
 
     def dequeue(
         self, max_messages: int = 1, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
