@@ -19,8 +19,6 @@ public final class AdmissionQueue {
   /** Below the Python library's first attempt timeout, after which it would send a second copy. */
   private static final int MAX_ENQUEUE_WAIT_MILLIS = 2000;
 
-  private static final int MIN_RETRY_DELAY_MILLIS = 1000;
-
   /** Leaves three attempts within the libraries' default timeout. */
   private static final int MAX_RETRY_DELAY_MILLIS = 12_000;
 
@@ -102,7 +100,7 @@ public final class AdmissionQueue {
     flow.lastRetryMillis =
         Math.clamp(
             flow.lastRetryMillis + millisPerCost * admissionClass.cost(),
-            (double) nowMillis + MIN_RETRY_DELAY_MILLIS,
+            (double) nowMillis + Math.min(waitedMillis, MAX_RETRY_DELAY_MILLIS),
             (double) nowMillis + MAX_RETRY_DELAY_MILLIS);
     return OptionalInt.of((int) (flow.lastRetryMillis - nowMillis));
   }

@@ -66,7 +66,7 @@ public final class CallScheduler {
     heavyHitterDetector.recordCall(admissionClass);
     OptionalInt retryDelayMillis = waitingCalls.tryDeferCall(admissionClass);
     if (retryDelayMillis.isPresent()) {
-      refuse.accept(REFUSAL.toBuilder().setRetryAfterMs(retryDelayMillis.getAsInt()).build());
+      refuse.accept(createRefusal(retryDelayMillis.getAsInt()));
       return;
     }
     long queuedMillis = loop.getMonotonicMillis();
@@ -77,11 +77,20 @@ public final class CallScheduler {
           start.run();
           return true;
         };
+    // A producer whose enqueue has timed out would find the same queue if it returned at once.
+    long minDelayMillis =
+        admissionClass.kind() == AdmissionClass.Kind.ENQUEUE ? admissionClass.maxDelayMillis() : 0;
     waitingCalls.addCall(
         admissionClass,
         tryStart,
         admissionClass.maxDelayMillis() - elapsedMillis,
-        () -> refuse.accept(REFUSAL));
+        () -> refuse.accept(createRefusal((int) minDelayMillis)));
+  }
+
+  private static Failure createRefusal(int minDelayMillis) {
+    return REFUSAL.toBuilder()
+        .setRetryAfterMs(Math.max(REFUSAL.getRetryAfterMs(), minDelayMillis))
+        .build();
   }
 
   private boolean hasWaitingCalls() {

@@ -120,8 +120,8 @@ class CallSchedulerTest {
     submitRequests("late", createEnqueue("flooded"), 20_000);
     assertThat(refusals).hasSize(20_000);
     // The calls return at the flow's rate of one a millisecond.
-    assertThat(refusals.getFirst().getRetryAfterMs()).isEqualTo(1000);
-    assertThat(refusals.get(3000).getRetryAfterMs()).isBetween(3700, 4300);
+    assertThat(refusals.getFirst().getRetryAfterMs()).isBetween(1400, 1600);
+    assertThat(refusals.get(3000).getRetryAfterMs()).isBetween(4200, 4800);
     assertThat(refusals.getLast().getRetryAfterMs()).isEqualTo(12_000);
 
     submitRequests("other", createEnqueue("other"), 1);
