@@ -104,7 +104,7 @@ public final class BucketBackup {
             .setFormat(newestFormat.toBuilder().setGeneration(generation))
             .addAllPartNames(Lists.transform(parts, SavedPart::name));
     if (newestFormat.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
-      manifest.setClocks(clocks.toBuilder().clearReadings());
+      manifest.setClocks(clocks.toBuilder().clearReadings().clearServing());
     }
     transfer.replaceClaim(claim, manifest.build());
   }

@@ -20,7 +20,7 @@ record ExpiryEvidence(RootEvidence root, ServerEvidence server) {
    * What delays all roots of the server.
    *
    * @param stallStartMillis the start of the earliest stall that has not ended: no commit succeeds,
-   *     or a peer is silent; {@link Long#MAX_VALUE} without one
+   *     a peer is silent, or the quorum is lost; {@link Long#MAX_VALUE} without one
    * @param input the progress of all loops of all servers
    */
   record ServerEvidence(long stallStartMillis, GracePeriods gracePeriods, InputProgress input) {}

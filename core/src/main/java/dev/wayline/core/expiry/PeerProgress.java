@@ -57,7 +57,8 @@ public final class PeerProgress {
 
   /** The clients of a lost peer must reconnect before they can renew, whoever owns their keys. */
   public void recordLoss(long nowMillis) {
-    stalls.addGracePeriod(responseMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
+    long startMillis = getSilenceStartMillis(/* isResponseDue= */ true, nowMillis);
+    stalls.addGracePeriod(startMillis, nowMillis + GracePeriods.MAX_GRACE_MILLIS, nowMillis);
   }
 
   public void setInput(InputProgress reported) {

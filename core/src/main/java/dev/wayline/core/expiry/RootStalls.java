@@ -13,8 +13,6 @@ import dev.wayline.core.expiry.ExpiryEvidence.RootEvidence;
 public final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
-  private final long rootHash;
-  private final long creationMillis;
   private final ServerStalls serverStalls;
   private GracePeriods gracePeriods = GracePeriods.EMPTY;
 
@@ -32,9 +30,7 @@ public final class RootStalls {
   /** The latest deadline that a change of owner does not delay. */
   private long inheritedHorizonMillis = GracePeriods.UNKNOWN_START;
 
-  public RootStalls(long rootHash, ServerStalls serverStalls, long nowMillis) {
-    this.rootHash = rootHash;
-    this.creationMillis = nowMillis;
+  public RootStalls(ServerStalls serverStalls, long nowMillis) {
     this.serverStalls = serverStalls;
     // A renewal would have loaded the root, so a lease that ended earlier needs no commit first.
     this.provenMillis = Math.min(nowMillis, serverStalls.getHorizonMillis(nowMillis));
@@ -129,7 +125,7 @@ public final class RootStalls {
   private ExpiryEvidence collectEvidence(long nowMillis) {
     return new ExpiryEvidence(
         new RootEvidence(provenMillis, gracePeriods, inheritedHorizonMillis, skippedGraceEndMillis),
-        serverStalls.collectEvidence(rootHash, creationMillis, nowMillis));
+        serverStalls.collectEvidence(nowMillis));
   }
 
   private void addGracePeriod(long graceEndMillis, long nowMillis) {

@@ -1,6 +1,5 @@
 package dev.wayline.core.expiry;
 
-import com.google.common.primitives.Longs;
 import dev.wayline.core.expiry.ExpiryEvidence.ServerEvidence;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +12,6 @@ public final class ServerStalls {
   private static final long NONE = Long.MAX_VALUE;
   private static final long MAX_LEAD_MILLIS = 1000;
   private static final long MIN_CHECK_INTERVAL_MILLIS = 100;
-
-  private final RootConflicts conflicts = new RootConflicts();
 
   private GracePeriods gracePeriods = GracePeriods.EMPTY;
 
@@ -34,11 +31,9 @@ public final class ServerStalls {
 
   private @Nullable Runnable checkPeers;
   private long peerCheckMillis = Long.MIN_VALUE;
-  private long membersHorizonMillis = NONE;
 
-  public RootConflicts getConflicts() {
-    return conflicts;
-  }
+  /** Since when another side of a network partition may have been serving. */
+  private long quorumLossMillis = NONE;
 
   public synchronized void setPeerSilenceStart(long startMillis) {
     peerSilenceStartMillis = startMillis;
@@ -62,13 +57,9 @@ public final class ServerStalls {
     }
   }
 
-  /**
-   * {@code checkPeers} starts a round of probes and heartbeats and a read of members, from any
-   * thread.
-   */
-  public synchronized void enablePeerChecks(Runnable checkPeers, long nowMillis) {
+  /** {@code checkPeers} starts a round of probes and heartbeats, from any thread. */
+  public synchronized void enablePeerChecks(Runnable checkPeers) {
     this.checkPeers = checkPeers;
-    membersHorizonMillis = nowMillis;
   }
 
   /** Starts a check if {@code timeMillis} has passed, unless one has started since or recently. */
@@ -81,13 +72,21 @@ public final class ServerStalls {
     }
   }
 
-  public synchronized void recordMembersRead(long startMillis) {
-    membersHorizonMillis = Math.max(membersHorizonMillis, startMillis);
+  /** Another side may hold renewals that this server's commits block, until one side gives way. */
+  public synchronized void recordQuorum(boolean hasQuorum, long nowMillis) {
+    quorumLossMillis =
+        hasQuorum ? NONE : Math.min(quorumLossMillis, nowMillis - GracePeriods.MAX_GRACE_MILLIS);
   }
 
-  /** Returns the time after which an unknown server may have started. */
-  public synchronized long getMembersHorizonMillis() {
-    return membersHorizonMillis;
+  /**
+   * Counts an outage of writes that ended at {@code endMillis}. An idle server sends no write but
+   * that of {@code clocks}, so the outage may have begun a whole interval before that one.
+   */
+  public void recordWriteOutage(long endMillis, long nowMillis) {
+    addGracePeriod(
+        endMillis - GracePeriods.MAX_GRACE_MILLIS,
+        endMillis + GracePeriods.MAX_GRACE_MILLIS,
+        nowMillis);
   }
 
   synchronized void recordCommitStart(long nowMillis) {
@@ -128,14 +127,11 @@ public final class ServerStalls {
         nowMillis);
   }
 
-  /** Before {@code loadMillis}, this server wrote nothing that could block another's renewals. */
-  synchronized ServerEvidence collectEvidence(long rootHash, long loadMillis, long nowMillis) {
-    long startMillis =
-        Longs.min(
-            Math.max(loadMillis, membersHorizonMillis),
-            getOpenStallStartMillis(nowMillis),
-            conflicts.getHorizonMillis(rootHash, nowMillis));
-    return new ServerEvidence(startMillis, gracePeriods, input);
+  synchronized ServerEvidence collectEvidence(long nowMillis) {
+    // Leases must expire although the endpoint of the clocks object is down.
+    long quorumMillis = Math.max(quorumLossMillis, nowMillis - ExpiryRule.MAX_INPUT_DELAY_MILLIS);
+    return new ServerEvidence(
+        Math.min(getOpenStallStartMillis(nowMillis), quorumMillis), gracePeriods, input);
   }
 
   /** Returns the latest deadline that no stall delays. */

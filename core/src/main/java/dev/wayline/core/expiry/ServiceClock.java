@@ -10,20 +10,18 @@ import dev.wayline.core.port.Loop;
  * <p>It reports the outages, and the pauses of its loop, to {@link ServerStalls}.
  */
 public final class ServiceClock {
-  public static final long TICK_MILLIS = 500;
+  private static final long TICK_MILLIS = 500;
 
   private final Loop loop;
   private final ServerStalls stalls;
-  private final Runnable onTick;
   private Outage outage = Outage.NONE;
   private long pauseStartMillis;
   private long endedPauseMillis;
   private long tickMillis;
 
-  public ServiceClock(Loop loop, ServerStalls stalls, Runnable onTick) {
+  public ServiceClock(Loop loop, ServerStalls stalls) {
     this.loop = loop;
     this.stalls = stalls;
-    this.onTick = onTick;
     this.tickMillis = loop.getMonotonicMillis();
     loop.execute(this::runTick);
   }
@@ -51,6 +49,5 @@ public final class ServiceClock {
     long nowMillis = loop.getMonotonicMillis();
     stalls.recordTick(tickMillis, TICK_MILLIS, nowMillis);
     tickMillis = nowMillis;
-    onTick.run();
   }
 }

@@ -119,7 +119,6 @@ final class CommitLoop {
 
   /** Applies {@code call} if a root is loaded. */
   void applyCall(Call call) {
-    recordPausedCall(call);
     if (writer != null) {
       writer.raisePriority(call.getPriority());
     }
@@ -134,25 +133,12 @@ final class CommitLoop {
     return phase == Phase.READY;
   }
 
-  boolean isCommitRequested() {
-    return isCommitRequested;
-  }
-
   boolean isWriting() {
     return phase == Phase.WRITING;
   }
 
   long getWritingBytes() {
     return isWriting() ? writingBytes : 0;
-  }
-
-  /** A mutation that waits in a pause uses up the lease that it sets, so that is a stall. */
-  private void recordPausedCall(Call call) {
-    if (schedule.isPaused() && call.getCommand().hasRequest()) {
-      stalls.recordLoadStart(loop.getMonotonicMillis());
-      // Only a commit ends the stall.
-      isCommitRequested = true;
-    }
   }
 
   private void becomeReady() {
@@ -227,22 +213,12 @@ final class CommitLoop {
   private void onCommitted(long sequence, long startMillis) {
     Root current = requireNonNull(root);
     long writeMillis = loop.getMonotonicMillis() - startMillis;
-    // Before the waiters' actions, which may expire a row and so remove its deadline.
-    long deadlineMillis = current.getNextDeadlineMillis();
     String expectedReleaseKey = confirmCommits(current, sequence, startMillis);
     if (current.getScope().isClosed()) {
       return;
     }
-    if (storage.stalls().getConflicts().isViewSplit(loop.getMonotonicMillis())) {
-      openCalls.reportCalls();
-    }
     phase = Phase.DELAYED;
-    if (schedule.tryStartPause(deadlineMillis)) {
-      if (isCommitRequested) {
-        openCalls.getCalls().forEach(this::recordPausedCall);
-      }
-      openCalls.startStall();
-    } else if (!schedule.tryStartLinger(expectedReleaseKey, writeMillis)) {
+    if (!schedule.tryStartLinger(expectedReleaseKey, writeMillis)) {
       becomeReady();
     }
   }
@@ -254,7 +230,6 @@ final class CommitLoop {
   private @Nullable String confirmCommits(Root current, long sequence, long startMillis) {
     storage.counters().incrementCounter(Counter.COMMITS);
     stalls.recordCommit(startMillis, loop.getMonotonicMillis());
-    openCalls.endStall();
     String expectedReleaseKey = null;
     while (!current.getScope().isClosed()
         && !unconfirmedCommits.isEmpty()
@@ -275,10 +250,6 @@ final class CommitLoop {
   }
 
   private void onPredicted(String tag) {
-    // One prediction is usually right. If every write is hedged, a conflict ends in a series.
-    if (unconfirmedCommits.size() > 1) {
-      openCalls.startStall();
-    }
     precondition = new IfMatch(tag);
     isCommitRequested = true;
     becomeReady();

@@ -1,6 +1,5 @@
 package dev.wayline.core.runtime;
 
-import dev.wayline.core.expiry.RootConflicts;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
@@ -12,37 +11,16 @@ final class CommitSchedule implements Cancellable {
   private final RootId id;
   private final LoopContext context;
   private final Loop loop;
-  private final WritePauses pauses;
   private final Runnable onDelayEnd;
   private @Nullable LingerTimer lingerTimer;
   private Cancellable timer = Cancellable.NONE;
-  private Delay delay = Delay.NONE;
-
-  private enum Delay {
-    NONE,
-    /** Collects more calls for the next commit. */
-    LINGER,
-    /** Lets another owner commit; see {@link WritePauses}. */
-    PAUSE
-  }
+  private boolean isLingering;
 
   CommitSchedule(RootId id, LoopContext context, Runnable onDelayEnd) {
     this.id = id;
     this.context = context;
     this.loop = context.storage().loop();
     this.onDelayEnd = onDelayEnd;
-    RootConflicts conflicts = context.storage().stalls().getConflicts();
-    this.pauses = new WritePauses(() -> conflicts.getPeerStallStartMillis(id.getStableHash()));
-  }
-
-  /** {@code deadlineMillis} is the earliest deadline of the version that was just committed. */
-  boolean tryStartPause(long deadlineMillis) {
-    if (!pauses.tryStartPause(deadlineMillis, loop.getMonotonicMillis())) {
-      return false;
-    }
-    delay = Delay.PAUSE;
-    timer = loop.schedule(WritePauses.POLL_MILLIS, this::continuePause);
-    return true;
   }
 
   /** Follows a write that took {@code writeMillis}; see {@link Root#expectRelease}. */
@@ -60,19 +38,15 @@ final class CommitSchedule implements Cancellable {
       lingerMillis = Math.max(lingerMillis, context.pacer().computeIntervalMillis() - writeMillis);
     }
     if (lingerMillis > 0) {
-      delay = Delay.LINGER;
+      isLingering = true;
       timer = loop.schedule(lingerMillis, this::endDelay);
     }
     return lingerMillis > 0;
   }
 
-  boolean isPaused() {
-    return delay == Delay.PAUSE;
-  }
-
   /** Ends a linger that waits for {@code call}, which must have been applied. */
   void recordCall(Call call) {
-    if (lingerTimer != null && lingerTimer.recordCall(call) && delay == Delay.LINGER) {
+    if (lingerTimer != null && lingerTimer.recordCall(call) && isLingering) {
       endDelay();
     }
   }
@@ -80,15 +54,7 @@ final class CommitSchedule implements Cancellable {
   @Override
   public void cancel() {
     timer.cancel();
-    delay = Delay.NONE;
-  }
-
-  private void continuePause() {
-    if (pauses.tryEndPause(loop.getMonotonicMillis())) {
-      endDelay();
-    } else {
-      timer = loop.schedule(WritePauses.POLL_MILLIS, this::continuePause);
-    }
+    isLingering = false;
   }
 
   private void endDelay() {

@@ -11,19 +11,13 @@ import java.util.Set;
 /** The calls of one root that have no confirmed reply, in order of arrival. They outlive a load. */
 final class OpenCalls {
   private final Set<Call> calls = new LinkedHashSet<>(4);
-  private final BlockedCalls blockedCalls;
 
   /** The data that calls have added since the last commit began. */
   private long uncommittedBytes;
 
-  OpenCalls(BlockedCalls blockedCalls) {
-    this.blockedCalls = blockedCalls;
-  }
-
   void addCall(Call call, int byteCount) {
     calls.add(call);
     uncommittedBytes += byteCount;
-    blockedCalls.addCall(call);
   }
 
   void reopenCall(Call call) {
@@ -37,7 +31,6 @@ final class OpenCalls {
 
   void removeCall(Call call) {
     calls.remove(call);
-    blockedCalls.removeCall(call);
     if (calls.isEmpty()) {
       uncommittedBytes = 0;
     }
@@ -65,19 +58,6 @@ final class OpenCalls {
 
   void failCalls(FailureCode code, String reason) {
     copyCalls().forEach(call -> call.sendFailure(code, reason));
-  }
-
-  /** Reports the calls to {@link BlockedCalls}, if that is in a stall or the view is split. */
-  void reportCalls() {
-    calls.forEach(blockedCalls::addCall);
-  }
-
-  void startStall() {
-    blockedCalls.startStall(calls);
-  }
-
-  void endStall() {
-    blockedCalls.endStall();
   }
 
   static Priority getHighestPriority(Collection<Call> calls) {

@@ -32,9 +32,6 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   private static final long RETIRE_TIMEOUT_MILLIS = 500;
   private static final int MAX_CONFLICT_COUNT = 6;
 
-  /** Limits the backoff before a deadline to a small part of the other owner's write pause. */
-  private static final int MAX_URGENT_DOUBLING_COUNT = 3;
-
   private final RootId id;
   private final LoopContext context;
   private final MachineFactory machines;
@@ -43,7 +40,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   private final Loop loop;
   private final EvictionTimer eviction;
   private final RootStalls stalls;
-  private final OpenCalls openCalls;
+  private final OpenCalls openCalls = new OpenCalls();
   private final CommitLoop commits;
 
   private @Nullable Root root;
@@ -56,11 +53,6 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
 
   private long knownSequence;
   private long minSequence;
-  private String polledContentHash = "";
-
-  /** The earliest deadline of the loaded version, without the uncommitted renewals. */
-  private long loadedDeadlineMillis = Long.MAX_VALUE;
-
   private int failureCount;
 
   private enum Phase {
@@ -84,10 +76,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     this.loop = storage.loop();
     this.knownSequence = context.knownVersions().getSequence(id);
     this.eviction = new EvictionTimer(id, loop, storage.stateMemory().getLoadLimit(), this);
-    long rootHash = id.getStableHash();
-    this.stalls = new RootStalls(rootHash, storage.stalls(), loop.getMonotonicMillis());
-    this.openCalls =
-        new OpenCalls(new BlockedCalls(rootHash, loop, storage.stalls().getConflicts()));
+    this.stalls = new RootStalls(storage.stalls(), loop.getMonotonicMillis());
     this.commits = new CommitLoop(id, context, stalls, openCalls, this);
   }
 
@@ -121,24 +110,6 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
 
   OpenCalls getOpenCalls() {
     return openCalls;
-  }
-
-  /** At any other time, a load or a CAS reveals a newer version. */
-  boolean isReady() {
-    return commits.isIdle() && !commits.isCommitRequested();
-  }
-
-  /** Each load leads to a commit, so two owners would reload in turn if only sequences counted. */
-  void reloadIfChanged(long sequence, String contentHash) {
-    if (!isReady() || sequence < knownSequence || contentHash.equals(polledContentHash)) {
-      return;
-    }
-    polledContentHash = contentHash;
-    if (sequence > knownSequence) {
-      minSequence = sequence;
-      discardRoot();
-      reloadRoot();
-    }
   }
 
   /** Returns whether the next version would exceed {@code maxBytes}, or merges are behind. */
@@ -301,7 +272,6 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
       return;
     }
     endMemoryWait();
-    loadedDeadlineMillis = loaded.getNextDeadlineMillis();
     boolean hasDeadlines = !loaded.getTable().getExpiries().isEmpty();
     stalls.recordLoad(hasDeadlines, loop.getMonotonicMillis());
     phase = Phase.LOADED;
@@ -335,14 +305,9 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   }
 
   private void reloadAfterBackoff() {
-    reloadAfterBackoff(Integer.MAX_VALUE);
-  }
-
-  private void reloadAfterBackoff(int maxDoublingCount) {
-    int doublingCount = Math.min(failureCount++, maxDoublingCount);
     isLoadingForDeadline = false;
     phase = Phase.LOADING;
-    load = Backoff.scheduleRetry(loop, doublingCount, this::reloadRoot);
+    load = Backoff.scheduleRetry(loop, failureCount++, this::reloadRoot);
   }
 
   private void reloadRoot() {
@@ -373,19 +338,11 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     storage.counters().incrementCounter(Counter.CAS_CONFLICTS);
     minSequence = knownSequence + 1;
     discardRoot();
-    openCalls.startStall();
-    // Shortly before a deadline, the renewals must be open when the other writer pauses.
-    boolean isDeadlineNear =
-        loadedDeadlineMillis <= loop.getMonotonicMillis() + WritePauses.RETRY_LEAD_MILLIS;
     if (failureCount >= MAX_CONFLICT_COUNT) {
       // The other writer is unreachable from here, but clients may be able to reach it.
-      for (Call call : openCalls.copyCalls()) {
-        if (!isDeadlineNear || call.getPriority() != Priority.RENEWAL) {
-          call.sendFailure(FailureCode.UNAVAILABLE, "conflicts with the writes of another server");
-        }
-      }
+      openCalls.failCalls(FailureCode.UNAVAILABLE, "conflicts with the writes of another server");
     }
-    reloadAfterBackoff(isDeadlineNear ? MAX_URGENT_DOUBLING_COUNT : Integer.MAX_VALUE);
+    reloadAfterBackoff();
   }
 
   @Override
@@ -413,7 +370,6 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
       retirementTimer.cancel();
     }
     endMemoryWait();
-    openCalls.endStall();
     discardRoot();
     onClosed.accept(this, openCalls.copyCalls());
   }

@@ -76,8 +76,7 @@ public final class RootHost {
             storage,
             format,
             sender,
-            new ServiceClock(
-                storage.loop(), storage.stalls(), new VersionPoller(storage, caches)::countTick),
+            new ServiceClock(storage.loop(), storage.stalls()),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new EvictedDeadlines(
                 storage.loop(),

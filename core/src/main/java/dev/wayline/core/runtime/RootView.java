@@ -83,9 +83,4 @@ public interface RootView {
   default boolean isStorePacingWrites() {
     return getStorage().store().isPacingWrites();
   }
-
-  /** Returns whether servers disagree about the owners of roots. */
-  default boolean isViewSplit() {
-    return getStorage().stalls().getConflicts().isViewSplit(getMonotonicMillis());
-  }
 }

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class TaskKeys implements KeyMachine.TaskLeaseListener {
   private static final long PROBE_COMMIT_DELAY_MILLIS = 3_000;
 
-  /** Two owners of a partition probe all its tasks after each lost CAS. */
-  private static final long SPLIT_PROBE_COMMIT_DELAY_MILLIS = 15_000;
-
   /** Counts from the first probe that no probe commit has followed. */
   private static final long MAX_PROBE_COMMIT_DELAY_MILLIS = 30_000;
 
@@ -136,11 +133,9 @@ public final class TaskKeys implements KeyMachine.TaskLeaseListener {
       // Frequent probes show a second owner that membership may not know yet.
       probeCommit.cancel();
     }
-    boolean isViewSplit = root.isViewSplit();
-    long delayMillis = isViewSplit ? SPLIT_PROBE_COMMIT_DELAY_MILLIS : PROBE_COMMIT_DELAY_MILLIS;
     probeCommit =
         effects.scheduleTask(
-            Math.clamp(probeCommitDeadlineMillis - nowMillis, 0, delayMillis),
+            Math.clamp(probeCommitDeadlineMillis - nowMillis, 0, PROBE_COMMIT_DELAY_MILLIS),
             this::runProbeCommit);
   }
 

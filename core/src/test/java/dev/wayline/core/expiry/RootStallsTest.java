@@ -12,9 +12,9 @@ class RootStallsTest {
   @Test
   void abandonedCommitOfAnotherRootDoesNotDelayADeadlineForEver() {
     ServerStalls server = new ServerStalls();
-    RootStalls root = new RootStalls(0, server, 0);
+    RootStalls root = new RootStalls(server, 0);
     root.recordCommitStart(10_010);
-    new RootStalls(0, server, 0).recordCommitStart(10_030);
+    new RootStalls(server, 0).recordCommitStart(10_030);
     root.recordCommit(10_010, 10_070);
     assertThat(tryExpire(root, 10_100)).isFalse();
     assertThat(commitRequestCount).isZero();

@@ -72,6 +72,7 @@ final class Cluster {
   private long wallOriginMillis = WALL_ORIGIN_MILLIS;
   private long rollbackMarkerWriteCount;
   private ToLongFunction<String> writeDelayMillis = _ -> 0;
+  private boolean isEverySideServing;
   private boolean createsOnIfMatch;
   private int storeEndpointCount = 1;
 
@@ -220,6 +221,26 @@ final class Cluster {
   /** Lets a directed test see each store request, and lose it by returning false. */
   void setStoreRequestFilter(BiPredicate<ServerProcess, StoreRequest> storeRequestFilter) {
     this.storeRequestFilter = storeRequestFilter;
+  }
+
+  /**
+   * Hides the serving list, so that no side of a partition gives way, as below feature level 4.
+   * Every promise but a holder's survival must hold with any number of owners.
+   */
+  void setEverySideServing(boolean isEverySideServing) {
+    this.isEverySideServing = isEverySideServing;
+  }
+
+  boolean isEverySideServing() {
+    return isEverySideServing;
+  }
+
+  /** Blocks every link between two servers. */
+  void blockPeerLinks(long durationMillis) {
+    for (String source : addresses) {
+      addresses.forEach(
+          destination -> network.blockLink(new Network.Link(source, destination), durationMillis));
+    }
   }
 
   void setWriteDelayMillis(long writeDelayMillis) {

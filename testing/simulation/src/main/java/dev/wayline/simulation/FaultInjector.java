@@ -70,6 +70,7 @@ final class FaultInjector {
   /** Runs with faults for {@code durationMillis}, not counting downtime of the whole cluster. */
   void runWithFaults(long durationMillis) {
     cluster.getStore().setFaults(drawStoreFaults());
+    cluster.setEverySideServing(random.nextBoolean());
     cluster.setWrongListingFraction(random.drawOptionalFraction(1));
     cluster
         .getNetwork()
@@ -103,6 +104,7 @@ final class FaultInjector {
   void runUntilRecovered() {
     cluster.getStore().setFaults(Faults.NONE);
     cluster.setWrongListingFraction(0);
+    cluster.setEverySideServing(false);
     cluster.setStoreRequestFilter((_, _) -> true);
     cluster.getNetwork().setFaults(0, 0, 0);
     for (ServerProcess process : cluster.getProcesses()) {

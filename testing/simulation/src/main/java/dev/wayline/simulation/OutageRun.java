@@ -178,7 +178,7 @@ final class OutageRun {
       }
       case STORE_WRITES, ROOT_WRITES, NETWORK -> {
         if (outage == Outage.NETWORK) {
-          blockPeerLinks(durationMillis);
+          cluster.blockPeerLinks(durationMillis);
         }
         cluster.setStoreRequestFilter(
             (_, request) ->
@@ -199,15 +199,6 @@ final class OutageRun {
       }
     }
     cluster.startAllServers();
-  }
-
-  private void blockPeerLinks(int durationMillis) {
-    List<String> addresses = cluster.getScenario().getAddresses();
-    for (String source : addresses) {
-      addresses.forEach(
-          target ->
-              cluster.getNetwork().blockLink(new Network.Link(source, target), durationMillis));
-    }
   }
 
   private SuspendingJob startDelivery(String queue, String key, int visibilityMillis) {

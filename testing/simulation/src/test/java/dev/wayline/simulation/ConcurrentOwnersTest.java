@@ -35,11 +35,8 @@ final class ConcurrentOwnersTest {
     List<String> addresses = script.cluster.getScenario().getAddresses();
     firstAddress = addresses.getFirst();
     secondAddress = addresses.getLast();
-    for (String source : addresses) {
-      for (String destination : addresses) {
-        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
-      }
-    }
+    script.cluster.setEverySideServing(true);
+    script.cluster.blockPeerLinks(600_000);
     script.scheduler.runForMillis(15_000);
     script.cluster.restrictClientsTo(firstAddress);
     script

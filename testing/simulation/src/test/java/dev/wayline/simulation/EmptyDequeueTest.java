@@ -201,11 +201,8 @@ final class EmptyDequeueTest {
     script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
     List<String> addresses =
         script.cluster.getProcesses().stream().map(ServerProcess::getAddress).toList();
-    for (String source : addresses) {
-      for (String destination : addresses) {
-        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
-      }
-    }
+    script.cluster.setEverySideServing(true);
+    script.cluster.blockPeerLinks(600_000);
     script.scheduler.runForMillis(10_000);
 
     for (int partition = 0; partition < partitionCount; partition++) {

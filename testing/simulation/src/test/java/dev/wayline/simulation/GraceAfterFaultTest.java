@@ -1,6 +1,5 @@
 package dev.wayline.simulation;
 
-import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
@@ -16,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A live holder gets time to renew after faults that its key's owner barely notices. */
 final class GraceAfterFaultTest {
@@ -48,12 +49,24 @@ final class GraceAfterFaultTest {
     assertThat(renewAfterOutageOfUnloadedKey(Outage.STORE)).isEqualTo(NO_FAILURE);
   }
 
-  /** An idle server only reads. */
+  /** An idle cluster writes only the clocks object. */
   @Test
   void holderCanRenewAfterAnOutageOfWritesInWhichTheNewOwnerSentNone() {
-    FailureCode code = renewAfterOutageOfUnloadedKey(Outage.STORE_WRITES);
+    assertThat(renewAfterOutageOfUnloadedKey(Outage.STORE_WRITES)).isEqualTo(NO_FAILURE);
+  }
 
-    expectFailure(() -> assertThat(code).isEqualTo(NO_FAILURE));
+  /** The outage outlasts the interval between two writes of the clocks object. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800, 1_000})
+  void holderCanRenewAfterAnOutageOfWritesInEachPhase(int phaseMillis) {
+    acquireKey(30_000 + phaseMillis);
+    owner.kill();
+    script.scheduler.runForMillis(29_500 + phaseMillis);
+
+    new OutageRun(script.simulation).injectOutage(Outage.STORE_WRITES, 1_400);
+    script.scheduler.runForMillis(1_000);
+
+    assertThat(renewLease()).isEqualTo(NO_FAILURE);
   }
 
   private FailureCode renewAfterOutageOfUnloadedKey(Outage outage) {
@@ -106,6 +119,7 @@ final class GraceAfterFaultTest {
     script.scheduler.runForMillis(phaseMillis);
     // The grace period after one slow write could otherwise outlast the blocked link.
     script.cluster.getStore().setProfile(Profile.S3_EXPRESS);
+    long deadlineMillis = script.scheduler.getMillis() + 700;
     acquireKey(700);
     String entryAddress =
         script.cluster.getProcesses().stream()
@@ -114,7 +128,9 @@ final class GraceAfterFaultTest {
             .orElseThrow()
             .getAddress();
     script.cluster.restrictClientsTo(entryAddress);
-    script.scheduler.runForMillis(delayMillis);
+    // After a slow grant, the full delay would make the holder late by its own fault.
+    script.scheduler.runForMillis(
+        Math.min(delayMillis, deadlineMillis - script.scheduler.getMillis()));
 
     script.cluster.getNetwork().blockLink(new Network.Link(entryAddress, owner.getAddress()), 370);
 

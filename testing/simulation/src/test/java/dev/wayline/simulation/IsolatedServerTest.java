@@ -25,7 +25,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server reaches the store and its clients but no peer, and writes one root continuously. */
+/**
+ * A server reaches the store and its clients but no peer, and writes one root for as long as it
+ * serves. Like the libraries, a holder tries the next server after a failure.
+ */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class IsolatedServerTest {
@@ -123,7 +126,7 @@ final class IsolatedServerTest {
 
     script.scheduler.runForMillis(30_000);
 
-    KnownIssue.expectFailure(() -> assertThat(longestRenewalsMillis.get(KEY)).isLessThan(800));
+    assertThat(longestRenewalsMillis.get(KEY)).isLessThan(800);
   }
 
   @Test
@@ -185,6 +188,7 @@ final class IsolatedServerTest {
     assertThat(hasExpired).isFalse();
   }
 
+  /** The reads show neither the member list nor the serving list, as in a new bucket. */
   @Test
   void holderKeepsItsLeaseThroughANewServerWhileReadsLag() {
     renewThroughNewServer(
@@ -204,7 +208,7 @@ final class IsolatedServerTest {
 
     script.scheduler.runUntil(() -> hasExpired, 60_000);
 
-    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+    assertThat(hasExpired).isFalse();
   }
 
   private void renewThroughNewServer(int downtimeMillis, Runnable beforeStart) {
@@ -230,9 +234,9 @@ final class IsolatedServerTest {
     assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(TTL_MILLIS + 1_000);
   }
 
-  /** The expiry waits for the other servers' reports, so its delay depends on their phase. */
+  /** The isolated server may be the writer of the serving list, in any phase. */
   @Test
-  void deadHoldersLeaseExpiresOnTimeWhileOtherServersWritesAreSlow() {
+  void deadHoldersLeaseExpiresOnTimeWhileTheOtherSidesWritesAreSlow() {
     long elapsedMillis =
         LongStream.of(0, 300, 600)
             .map(
@@ -242,8 +246,7 @@ final class IsolatedServerTest {
             .max()
             .orElseThrow();
 
-    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 3_000);
-    KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000));
+    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000);
   }
 
   @Test
@@ -254,13 +257,13 @@ final class IsolatedServerTest {
 
     long elapsedMillis = script.measureMillisUntil(() -> hasExpired);
 
-    KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 10_000));
+    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000);
   }
 
   private long measureExpiryWithSlowPeers(long phaseMillis) {
     script.scheduler.runForMillis(phaseMillis);
     acquireKeyAndIsolateServer();
-    delayWritesOfConnectedServers(900);
+    script.cluster.setWriteDelayMillis(address -> address.equals(addresses.getFirst()) ? 900 : 0);
     isHolderAlive = false;
     return script.measureMillisUntil(() -> hasExpired);
   }
@@ -302,6 +305,7 @@ final class IsolatedServerTest {
       network.blockLink(new Network.Link(address, isolatedAddress), PARTITION_MILLIS);
     }
     startLeaseReads(readerAddress);
+    observeLease(readerAddress);
     script.scheduler.scheduleMillis(TTL_MILLIS / 3, () -> renewLease(KEY, TTL_MILLIS));
   }
 
@@ -312,6 +316,22 @@ final class IsolatedServerTest {
         Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(KEY)),
         response -> hasExpired |= response.hasGetLease() && !response.getGetLease().getHeld());
     script.scheduler.scheduleMillis(20, () -> startLeaseReads(address));
+  }
+
+  /** A refusal sends these reads to a server that serves. */
+  private void observeLease(String address) {
+    sendRequest(
+        address,
+        Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(KEY)),
+        response -> {
+          hasExpired |= response.hasGetLease() && !response.getGetLease().getHeld();
+          String nextAddress = response.hasFailure() ? findNextAddress(address) : address;
+          script.scheduler.scheduleMillis(20, () -> observeLease(nextAddress));
+        });
+  }
+
+  private String findNextAddress(String address) {
+    return addresses.get((addresses.indexOf(address) + 1) % addresses.size());
   }
 
   private void holdShortLease() {
@@ -352,11 +372,15 @@ final class IsolatedServerTest {
       return;
     }
     long startMillis = script.scheduler.getMillis();
+    String address = holderAddress;
     sendRequest(
-        holderAddress,
+        address,
         Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(1)),
         response -> {
           hasExpired |= response.getFailure().getCode() == FailureCode.FENCED;
+          if (response.hasFailure()) {
+            holderAddress = findNextAddress(address);
+          }
           longestRenewalsMillis.merge(key, script.scheduler.getMillis() - startMillis, Math::max);
           script.scheduler.scheduleMillis(
               response.hasFailure() ? 200 : ttlMillis / 3, () -> renewLease(key, ttlMillis));

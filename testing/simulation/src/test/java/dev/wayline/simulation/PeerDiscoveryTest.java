@@ -25,7 +25,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Expiries wait for a running process that a server has never reached, but not for a dead one. */
+/**
+ * A server gives way to running processes that it has never reached, but not to dead ones. Like the
+ * libraries, a holder tries the next server after a failure.
+ */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class PeerDiscoveryTest {
@@ -92,7 +95,7 @@ final class PeerDiscoveryTest {
                     new PeerDiscoveryTest(cluster.getScenario().layout())
                         .isLateRenewalLost(ConnectionFault.REFUSED, phaseMillis, 8_950));
 
-    KnownIssue.expectFailure(() -> assertThat(isLost).isFalse());
+    assertThat(isLost).isFalse();
   }
 
   private boolean isLateRenewalLost(ConnectionFault fault, int phaseMillis, int delayMillis) {
@@ -104,16 +107,16 @@ final class PeerDiscoveryTest {
     return hasExpired;
   }
 
-  /** The expiry waits until the others have refreshed the member list, for at most 20 s. */
   @ParameterizedTest
   @ValueSource(ints = {0, 5_000, 10_000})
-  void newServerWithoutContactEndsADeadHoldersLease(int phaseMillis) {
+  void newServerWithoutContactDelaysNoExpiry(int phaseMillis) {
     stopFirstServer(phaseMillis);
     acquireKey(SECOND_ADDRESS, 9_000);
 
     startIsolatedServer(ConnectionFault.DROPPED);
+    readPeriodically(SECOND_ADDRESS, KEY);
 
-    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(20_000);
+    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(9_000 + 2_000);
   }
 
   @ParameterizedTest
@@ -137,8 +140,7 @@ final class PeerDiscoveryTest {
             .max()
             .orElseThrow();
 
-    assertThat(delayMillis).isLessThan(20_000);
-    KnownIssue.expectFailure(() -> assertThat(delayMillis).isLessThan(4_000));
+    assertThat(delayMillis).isLessThan(4_000);
   }
 
   private long measureExpiryDelayAfterPeersStop(int phaseMillis) {
@@ -205,7 +207,6 @@ final class PeerDiscoveryTest {
     }
   }
 
-  /** The caller owns its share of the roots, and the server that cannot call it owns them all. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void holderKeepsItsLeaseIfCallsFailInOneDirectionFromTheStart(boolean isCallerNew) {
@@ -220,7 +221,8 @@ final class PeerDiscoveryTest {
 
     for (int index = 0; index < 8; index++) {
       String key = KEY + index;
-      acquireKey(calleeAddress, key, 5_000);
+      // The older server has the quorum.
+      acquireKey(SECOND_ADDRESS, key, 5_000);
       readPeriodically(calleeAddress, key);
       renewPeriodically(callerAddress, key, 1_600);
     }
@@ -229,7 +231,7 @@ final class PeerDiscoveryTest {
     assertThat(hasExpired).isFalse();
   }
 
-  /** The others reach the first server, so they read none of its stored reports. */
+  /** The others still reach the first server, and must learn from it that it has no route. */
   @Test
   void holderKeepsItsLeaseAfterAnOutageWhileItsServerCannotCallItsPeers() {
     for (String address : OLD_ADDRESSES) {
@@ -307,9 +309,11 @@ final class PeerDiscoveryTest {
         Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(key).setToken(1)),
         response -> {
           hasExpired |= response.getFailure().getCode() == FailureCode.FENCED;
+          String otherAddress = address.equals(FIRST_ADDRESS) ? SECOND_ADDRESS : FIRST_ADDRESS;
+          String nextAddress = response.hasFailure() ? otherAddress : address;
           script.scheduler.scheduleMillis(
               response.hasFailure() ? 200 : intervalMillis,
-              () -> renewPeriodically(address, key, intervalMillis));
+              () -> renewPeriodically(nextAddress, key, intervalMillis));
         });
   }
 

@@ -11,7 +11,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,13 +40,18 @@ final class ReplayedValidityTest {
     assertThat(script.sendUnrecorded(request).getAcquire().getToken()).isEqualTo(1);
     // The periodic scan of the key's shard would store the granting server's clock.
     String rootName = ObjectNames.getRootName(RootId.forKey(script.cluster.getFormat(), KEY));
-    dropRequests(script, laggingAddress, rootName::equals);
+    dropRequests(script, laggingAddress, (_, name) -> name.equals(rootName));
     script.scheduler.runForMillis(REPLAY_DELAY_MILLIS);
-    dropRequests(script, laggingAddress, _ -> false);
+    // The others' retries of that scan must not overtake the replay.
+    dropRequests(
+        script,
+        laggingAddress,
+        (writer, name) -> name.equals(rootName) && !writer.equals(laggingAddress));
 
     script.cluster.restrictClientsTo(laggingAddress);
     long replayMillis = script.scheduler.getMillis();
     AcquireResponse replayed = script.sendUnrecorded(request).getAcquire();
+    dropRequests(script, laggingAddress, (_, _) -> false);
     long validUntilMillis =
         replayMillis + (long) (replayed.getValidForMs() * (1 - Limits.CLOCK_DRIFT_MARGIN));
     assertThat(replayed.getToken()).isEqualTo(1);
@@ -75,13 +80,9 @@ final class ReplayedValidityTest {
    */
   private static void restartWithoutClockReadings(
       ScriptedCluster script, String grantingAddress, String laggingAddress) {
-    List<String> addresses = script.cluster.getScenario().getAddresses();
-    for (String source : addresses) {
-      for (String destination : addresses) {
-        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
-      }
-    }
-    dropRequests(script, laggingAddress, _ -> false);
+    script.cluster.setEverySideServing(true);
+    script.cluster.blockPeerLinks(600_000);
+    dropRequests(script, laggingAddress, (_, _) -> false);
     script.cluster.getProcess(grantingAddress).kill();
     script.cluster.startServer(grantingAddress);
     script.scheduler.runForMillis(30_000);
@@ -89,11 +90,12 @@ final class ReplayedValidityTest {
 
   /** Drops the lagging server's reads of clock readings, and the selected writes of any server. */
   private static void dropRequests(
-      ScriptedCluster script, String laggingAddress, Predicate<String> isWriteDropped) {
+      ScriptedCluster script, String laggingAddress, BiPredicate<String, String> isWriteDropped) {
     script.cluster.setStoreRequestFilter(
         (caller, request) ->
             request.isWrite()
-                ? request.names().stream().noneMatch(isWriteDropped)
+                ? request.names().stream()
+                    .noneMatch(name -> isWriteDropped.test(caller.getAddress(), name))
                 : !caller.getAddress().equals(laggingAddress)
                     || request.names().stream().noneMatch(ReplayedValidityTest::hasClockReading));
   }

@@ -20,9 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call waits on one server, while another that it cannot reach writes and releases the key. */
 @ParameterizedClass
@@ -54,53 +52,6 @@ final class StaleOwnerWaitTest {
     script.measureMillisUntil(() -> !responses.isEmpty());
 
     assertThat(responses.getFirst().getGetState().getVersion()).isEqualTo(1);
-  }
-
-  @Test
-  void waiterGetsTheKeySoonAfterItsRelease() {
-    startWaitAndRelease(AcquireRequest.newBuilder().setKey(KEY).setWaitMs(WAIT_MILLIS));
-    script.scheduler.runForMillis(WAIT_MILLIS / 2);
-
-    assertThat(responses).isNotEmpty();
-  }
-
-  @Test
-  void watchGetsTheStateSoonAfterItsWrite() {
-    startWaitAndRelease(
-        GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(0).setWaitMs(WAIT_MILLIS));
-    script.scheduler.runForMillis(2_000);
-
-    assertThat(responses).singleElement().matches(Response::hasGetState);
-  }
-
-  @Test
-  void dequeueGetsABlockedTaskSoonAfterItsKeysRelease() {
-    script.enqueueMessage(KEY);
-    startWaitAndRelease(newDequeue(QUEUE).setWaitMs(500));
-    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().getFirst());
-
-    assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(3_000))).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void pollGetsEachMessageSoonAfterItsEnqueue(int partitionCount) {
-    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
-    startWaitAndRelease(GetLeaseRequest.newBuilder().setKey(KEY));
-    List<String> addresses = script.cluster.getScenario().getAddresses();
-    script.cluster.restrictClientsTo(addresses.getFirst());
-    List<ByteString> bodies = script.startConsumer();
-
-    for (int index = 0; index < 12; index++) {
-      // The partition's periodic commits reveal an enqueue too, so the phase varies.
-      script.scheduler.runForMillis(8_000 + 350 * index);
-      script.cluster.restrictClientsTo(addresses.getLast());
-      ByteString body = script.enqueueMessage("");
-      script.cluster.restrictClientsTo(addresses.getFirst());
-      script.scheduler.runForMillis(2_500);
-
-      assertThat(bodies).contains(body);
-    }
   }
 
   @Test
@@ -172,11 +123,8 @@ final class StaleOwnerWaitTest {
   private void startWaitAndRelease(Message.Builder waitingCall) {
     script.acquireKeys(List.of(KEY));
     List<String> addresses = script.cluster.getScenario().getAddresses();
-    for (String source : addresses) {
-      for (String destination : addresses) {
-        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
-      }
-    }
+    script.cluster.setEverySideServing(true);
+    script.cluster.blockPeerLinks(600_000);
     script.scheduler.runForMillis(10_000);
     script.cluster.restrictClientsTo(addresses.getFirst());
     script.clients.createCall(waitingCall).withRetries(false).start(responses::add);

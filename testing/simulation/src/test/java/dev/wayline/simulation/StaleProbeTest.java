@@ -23,11 +23,8 @@ final class StaleProbeTest {
   private Delivery receiveTaskInPartition() {
     script.clients.flagAllFirstAttempts();
     script.enqueueMessage("key");
-    for (String source : addresses) {
-      for (String destination : addresses) {
-        script.cluster.getNetwork().blockLink(new Network.Link(source, destination), 600_000);
-      }
-    }
+    script.cluster.setEverySideServing(true);
+    script.cluster.blockPeerLinks(600_000);
     script.scheduler.runForMillis(10_000);
     script.cluster.restrictClientsTo(addresses.getFirst());
     return script.dequeueMessages(newDequeue(QUEUE)).getFirst();

@@ -6,10 +6,8 @@ import dev.wayline.core.expiry.ServerStalls;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Heartbeat;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Peer {
   private static final int UNREACHABLE_TICK_COUNT = 4;
   private static final int OVERLOADED_UNREACHABLE_TICK_COUNT = 8;
+
+  /** By then, {@link #findRoute} has found a relay if there is one. */
+  private static final int NO_ROUTE_TICK_COUNT = 7;
+
   private static final int RESEND_TICK_COUNT = 14;
   private static final int ABANDONED_TICK_COUNT = 600;
 
@@ -27,8 +29,6 @@ public final class Peer {
 
   /** A connection that times out can also fail two calls at once. */
   private static final int CLOSED_PORT_FAILURE_COUNT = 3;
-
-  private static final int MAX_LISTED_PROCESS_COUNT = 64;
 
   public final String address;
   public final PeerProgress progress;
@@ -42,18 +42,10 @@ public final class Peer {
   /** The process that a heartbeat or the member list last showed at this address, or 0. */
   public long processId;
 
-  public boolean isReportReadPending;
-  public long reportExpiryMillis = Long.MIN_VALUE;
   public long roundTripMillis;
 
-  /** A process that only the member list has shown may have served holders since this time. */
-  public long discoveryStartMillis;
-
-  /** Until when deadlines wait for that process's first heartbeat or report. */
-  public long discoveryEndMillis = Long.MIN_VALUE;
-
-  /** Whether the process preceded this server in the member list, and has not been heard since. */
-  public boolean isUnconfirmed;
+  /** Whether the peer has reported that it cannot call this server, even through a relay. */
+  public boolean hasNoRoute;
 
   /** When the newest heartbeat that was answered had been sent. */
   public long answeredRequestMillis = Long.MIN_VALUE;
@@ -66,17 +58,13 @@ public final class Peer {
   /** The owners whose calls the peer sends through this server. */
   public List<String> relayedAddresses = List.of();
 
-  public boolean hasSentHeartbeat;
   public @Nullable Cancellable pendingCall;
-  private final SequencedMap<Long, Long> listingMillisByProcessId = new LinkedHashMap<>();
   private int immediateFailureCount;
   private boolean isReachable;
   private int silentTickCount;
   private int unreachableTickCount;
   private int refusalCount;
-  private long reportProcessId;
-  private long reportMillis;
-  private long ticksSinceReport;
+  private long ticksSinceListing;
 
   public Peer(String address, ServerStalls stalls) {
     this.address = address;
@@ -87,17 +75,12 @@ public final class Peer {
     return isReachable;
   }
 
-  public int getUnreachableTickCount() {
-    return unreachableTickCount;
+  public boolean isSilent() {
+    return silentTickCount >= UNREACHABLE_TICK_COUNT;
   }
 
-  /** Returns when the member list first showed {@code listedProcessId} at this address. */
-  public long recordListing(long listedProcessId, long nowMillis) {
-    long listingMillis = listingMillisByProcessId.computeIfAbsent(listedProcessId, _ -> nowMillis);
-    if (listingMillisByProcessId.size() > MAX_LISTED_PROCESS_COUNT) {
-      listingMillisByProcessId.pollFirstEntry();
-    }
-    return listingMillis;
+  public boolean isUnroutable(Collection<Peer> relays) {
+    return unreachableTickCount >= NO_ROUTE_TICK_COUNT && findRoute(relays).isEmpty();
   }
 
   /** A refused connection fails immediately, while one to a silent host times out. */
@@ -106,38 +89,14 @@ public final class Peer {
         isImmediateFailure ? Math.min(immediateFailureCount + 1, CLOSED_PORT_FAILURE_COUNT) : 0;
   }
 
-  /** Returns whether a process that is older than this server may be running here unnoticed. */
-  public boolean isAwaited() {
-    return isUnconfirmed && immediateFailureCount < CLOSED_PORT_FAILURE_COUNT;
-  }
-
-  public boolean isSilentSinceStart() {
-    return isUnconfirmed && hasSentHeartbeat && immediateFailureCount == 0 && mayBeIsolated();
+  public boolean isPortClosed() {
+    return immediateFailureCount >= CLOSED_PORT_FAILURE_COUNT;
   }
 
   /** The silence of an earlier process at this address does not count against a new one. */
   public void setListedProcess(long listedProcessId) {
     processId = listedProcessId;
-    ticksSinceReport = 0;
-  }
-
-  /** Returns whether a report follows an earlier one, which proves that the peer is running. */
-  public boolean updateReportTime(long remoteMillis) {
-    boolean isFirst = reportProcessId != processId;
-    if (!isFirst && remoteMillis <= reportMillis) {
-      return false;
-    }
-    reportProcessId = processId;
-    reportMillis = remoteMillis;
-    ticksSinceReport = 0;
-    // The caller has compared it with the report in the last heartbeat.
-    return !isFirst || heartbeat.getProcessId() == processId;
-  }
-
-  /** Returns whether a known process is unreachable, and has not been silent for minutes. */
-  public boolean mayBeIsolated() {
-    // An earlier report could not be told from the last one of a crashed process.
-    return unreachableTickCount >= UNREACHABLE_TICK_COUNT && processId != 0 && !mayBeForgotten();
+    ticksSinceListing = 0;
   }
 
   public boolean isOwning() {
@@ -174,13 +133,12 @@ public final class Peer {
     return Optional.empty();
   }
 
-  /** A peer that reports stays in the member list, where a starting server must find it. */
   public boolean isAbandoned() {
-    return Math.min(silentTickCount, ticksSinceReport) > ABANDONED_TICK_COUNT;
+    return Math.min(silentTickCount, ticksSinceListing) > ABANDONED_TICK_COUNT;
   }
 
   public boolean mayBeForgotten() {
-    return Math.min(silentTickCount, ticksSinceReport) > 2 * ABANDONED_TICK_COUNT;
+    return Math.min(silentTickCount, ticksSinceListing) > 2 * ABANDONED_TICK_COUNT;
   }
 
   public boolean isHeartbeatDue() {
@@ -190,7 +148,7 @@ public final class Peer {
 
   /** An overloaded server allows a longer silence, because a false failover would add load. */
   public void countTick(boolean isOverloaded) {
-    ticksSinceReport++;
+    ticksSinceListing++;
     isReachable &=
         ++silentTickCount
             < (isOverloaded ? OVERLOADED_UNREACHABLE_TICK_COUNT : UNREACHABLE_TICK_COUNT);
@@ -201,13 +159,7 @@ public final class Peer {
     isReachable = true;
     silentTickCount = 0;
     unreachableTickCount = 0;
-    endDiscovery();
     clearRefusals();
-  }
-
-  public void endDiscovery() {
-    discoveryEndMillis = Long.MIN_VALUE;
-    isUnconfirmed = false;
   }
 
   public void clearRefusals() {

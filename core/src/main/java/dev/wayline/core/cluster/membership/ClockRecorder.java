@@ -9,23 +9,22 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
-import dev.wayline.core.port.ObjectStore.Unconditional;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.proto.ClockReadings;
+import dev.wayline.core.proto.ServingList;
+import java.util.function.BiConsumer;
 
 /**
  * Keeps the clock readings in the bucket, for the servers that start after every server has
  * stopped. A reading stays true for ever, so a stale or overwritten version only delays expiries.
  */
 public final class ClockRecorder {
-  /** After a total crash, this, a start and the commits of an expiry make it under 3 s late. */
-  private static final long INTERVAL_MILLIS = 1500;
-
   /** A read may be stale, and the next one may reach another replica. */
   private static final int READ_COUNT = 3;
 
   private final Storage storage;
   private int readCount;
-  private long nextWriteMillis;
   private ClockChecks.Reading saved = ClockChecks.Reading.NONE;
 
   public ClockRecorder(Storage storage) {
@@ -42,32 +41,23 @@ public final class ClockRecorder {
   }
 
   public void loadReadings() {
+    loadReadings((_, _) -> {});
+  }
+
+  void loadReadings(BiConsumer<ServingList, String> onList) {
     storage
         .store()
         .getObject(
             ObjectNames.CLOCKS,
             Priority.URGENT,
             (result, _) -> {
-              if (result instanceof Found found) {
-                importReadings(found);
-              }
+              importRead(result, onList);
               readCount += result instanceof Failed ? 0 : 1;
               return isLoaded();
             });
   }
 
-  /** One server writes for all, also while idle: a root that is not loaded can have a deadline. */
-  void countTick(boolean isWriter) {
-    if (isWriter && storage.loop().getMonotonicMillis() >= nextWriteMillis) {
-      saveReadings();
-    }
-  }
-
-  void saveReadings() {
-    if (!isLoaded()) {
-      return;
-    }
-    nextWriteMillis = storage.loop().getMonotonicMillis() + INTERVAL_MILLIS;
+  ClockReadings.Builder exportReadings() {
     ClockReadings.Builder readings =
         storage.processClocks().exportReadings(storage.loop()).toBuilder();
     updateSavedReading(storage.readClocks());
@@ -77,15 +67,16 @@ public final class ClockRecorder {
     if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
       readings.setStoreTimeMs(saved.storeMillis());
     }
-    storage
-        .store()
-        .putObject(
-            ObjectNames.CLOCKS,
-            Envelope.encodeObject(Envelope.Kind.CLOCKS, readings.build()),
-            new Unconditional(),
-            Priority.NORMAL,
-            (result, _) -> !(result instanceof Failed))
-        .setTimeout(INTERVAL_MILLIS, () -> {});
+    return readings;
+  }
+
+  /** Passes the serving list and the tag to {@code onList}. A missing object has an empty tag. */
+  void importRead(GetResult result, BiConsumer<ServingList, String> onList) {
+    if (result instanceof Found found) {
+      onList.accept(importReadings(found), found.tag());
+    } else if (result instanceof NotFound) {
+      onList.accept(ServingList.getDefaultInstance(), "");
+    }
   }
 
   private void updateSavedReading(ClockChecks.Reading reading) {
@@ -94,7 +85,7 @@ public final class ClockRecorder {
     }
   }
 
-  private void importReadings(Found found) {
+  private ServingList importReadings(Found found) {
     try {
       ClockReadings readings =
           Envelope.decodeObject(found.body(), Envelope.Kind.CLOCKS, ClockReadings.parser());
@@ -104,8 +95,10 @@ public final class ClockRecorder {
               readings.getClusterTimeMs(),
               readings.getClusterTimeMs() + readings.getWallOffsetMs(),
               readings.getStoreTimeMs()));
+      return readings.getServing();
     } catch (CorruptObjectException e) {
       storage.store().reportCorruption(ObjectNames.CLOCKS, e.getMessage());
+      return ServingList.getDefaultInstance();
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.wayline.core.cluster.membership;
 
+import com.google.common.collect.Sets;
 import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.cluster.health.LoopProbes;
 import dev.wayline.core.cluster.health.Peer;
 import dev.wayline.core.cluster.placement.Owner;
-import dev.wayline.core.expiry.GracePeriods;
 import dev.wayline.core.expiry.InputProgress;
 import dev.wayline.core.expiry.PeerProgress;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -19,6 +19,7 @@ import dev.wayline.core.proto.PeerResponse;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,6 @@ import org.slf4j.LoggerFactory;
 final class HeartbeatExchange {
   private static final Logger logger = LoggerFactory.getLogger(HeartbeatExchange.class);
 
-  /** A new server waits 2.8 s for silent peers, and then reports once a second. */
-  private static final long DISCOVERY_TIMEOUT_MILLIS = 6000;
-
   /** A connection attempt that fails later has timed out. */
   private static final long MAX_REFUSAL_MILLIS = 1000;
 
@@ -45,12 +43,10 @@ final class HeartbeatExchange {
   private final PeerTransport transport;
   private final LoopProbes probes;
   private final PeerAdmission admission;
-  private final ConflictReports conflictReports;
-  private final RunningPeerDetector runningPeers;
   private final Listener listener;
   private final Map<String, Peer> peers = new TreeMap<>();
   private long heartbeatCount;
-  private boolean isServing;
+  private long lossMillis = Long.MIN_VALUE;
 
   /** Supplies and consumes the content of heartbeats. */
   interface Listener {
@@ -78,22 +74,17 @@ final class HeartbeatExchange {
     this.transport = transport;
     this.probes = probes;
     this.admission = new PeerAdmission(storage, self);
-    this.conflictReports = new ConflictReports(storage, self, admission, this::recordListedProcess);
-    this.runningPeers = new RunningPeerDetector(storage, admission);
     this.listener = listener;
   }
 
   void start() {
     storage.config().seedAddresses().forEach(this::addPeer);
     admission.publishProcess();
-    storage
-        .stalls()
-        .enablePeerChecks(() -> loop.execute(this::checkPeers), loop.getMonotonicMillis());
+    storage.stalls().enablePeerChecks(() -> loop.execute(this::checkPeers));
   }
 
   /** Obtains the proof for which an expiry waits: that no server holds an earlier renewal. */
   private void checkPeers() {
-    conflictReports.readMembers();
     probes.refreshProgress(this::publishEvidence);
     for (Peer peer : peers.values()) {
       if (peer.isReachable() && peer.pendingCall == null) {
@@ -116,41 +107,58 @@ final class HeartbeatExchange {
     return peers.values();
   }
 
-  void addMember(Member member, boolean mayBeStale) {
-    recordListedProcess(member, mayBeStale);
+  void addMember(Member member) {
+    addPeer(member.getAddress());
+    Peer peer = peers.get(member.getAddress());
+    if (peer != null && !peer.isReachable() && peer.processId != member.getProcessId()) {
+      peer.setListedProcess(member.getProcessId());
+    }
     // Saves a round of refused heartbeats.
     var _ = admission.tryAdmit(member.getProcessId());
   }
 
-  private void recordListedProcess(Member member, boolean mayBeStale) {
-    addPeer(member.getAddress());
-    Peer peer = peers.get(member.getAddress());
-    if (peer == null) {
-      return;
+  /** Returns this server and those with which calls pass in both directions, or through a relay. */
+  Set<String> findConnectedAddresses() {
+    Set<String> addresses = Sets.newHashSet(self.getAddress());
+    for (Peer peer : peers.values()) {
+      if (peer.isReachable() && !peer.hasNoRoute) {
+        addresses.add(peer.address);
+        peer.reportedOwners.stream()
+            .map(Heartbeat.Owner::getAddress)
+            .filter(address -> !isReachable(address))
+            .forEach(addresses::add);
+      }
     }
-    long nowMillis = loop.getMonotonicMillis();
-    long listingMillis = peer.recordListing(member.getProcessId(), nowMillis);
-    // A read that lags can show a predecessor of the process that has answered at this address.
-    // If that process stopped before it registered, the predecessor must still leave the list.
-    boolean mayBeReplaced =
-        member.getProcessId() != peer.heartbeat.getProcessId()
-            && !peer.isAbandoned()
-            && (listingMillis < peer.answeredRequestMillis
-                || (mayBeStale && peer.heartbeat.getProcessId() != 0));
-    if (peer.isReachable() || peer.processId == member.getProcessId() || mayBeReplaced) {
-      return;
+    return addresses;
+  }
+
+  /** Omits the servers that have not been heard since the last loss, and so may be lost too. */
+  Set<String> findConfirmedAddresses() {
+    Set<String> addresses = Sets.newHashSet(self.getAddress());
+    for (Peer peer : peers.values()) {
+      if (peer.isReachable()
+          ? !peer.hasNoRoute && peer.answeredRequestMillis >= lossMillis
+          : peer.findRoute(peers.values()).isPresent()) {
+        addresses.add(peer.address);
+      }
     }
-    peer.setListedProcess(member.getProcessId());
-    // Only its second report counts, so its object is read at every tick for a while.
-    peer.reportExpiryMillis = nowMillis + GracePeriods.MAX_GRACE_MILLIS;
-    if (!isServing || mayBeStale) {
-      peer.isUnconfirmed = true;
-    } else if (peer.discoveryEndMillis <= nowMillis) {
-      // A server that keeps restarting must not extend the wait.
-      peer.discoveryStartMillis = storage.stalls().getMembersHorizonMillis();
-      peer.discoveryEndMillis = listingMillis + DISCOVERY_TIMEOUT_MILLIS;
-      publishEvidence();
-    }
+    return addresses;
+  }
+
+  /** An overloaded server tolerates a longer silence, but must not offer itself as a relay. */
+  boolean isSilent(String address) {
+    Peer peer = peers.get(address);
+    return peer != null && peer.isSilent();
+  }
+
+  private boolean isReachable(String address) {
+    Peer peer = peers.get(address);
+    return peer != null && peer.isReachable();
+  }
+
+  boolean isPortClosed(String address) {
+    Peer peer = peers.get(address);
+    return peer != null && peer.isPortClosed();
   }
 
   boolean isAbandoned(Member member) {
@@ -158,8 +166,7 @@ final class HeartbeatExchange {
     return peer != null && peer.processId == member.getProcessId() && peer.isAbandoned();
   }
 
-  void countTick(boolean isOverloaded, boolean isServing) {
-    this.isServing = isServing;
+  void countTick(boolean isOverloaded) {
     List<String> seedAddresses = storage.config().seedAddresses();
     peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
     for (Peer peer : peers.values()) {
@@ -169,8 +176,6 @@ final class HeartbeatExchange {
         recordLoss(peer);
       }
     }
-    conflictReports.countTick(peers.values(), isServing);
-    runningPeers.countTick(peers.values());
     publishEvidence();
   }
 
@@ -207,7 +212,7 @@ final class HeartbeatExchange {
       recordRequest(peer, heartbeat, isKnownProcess);
     }
     Heartbeat.Builder response = createHeartbeat(heartbeat.getAddress(), heartbeat);
-    response.setHasNoRoute(peer != null && ConflictReports.hasNoRoute(peer, peers.values()));
+    response.setHasNoRoute(peer != null && peer.isUnroutable(peers.values()));
     if (heartbeat.getIsHandshake()) {
       response.setClockReadings(storage.processClocks().exportReadings(loop));
     }
@@ -223,7 +228,7 @@ final class HeartbeatExchange {
     }
   }
 
-  private void addPeer(String address) {
+  void addPeer(String address) {
     if (!address.equals(self.getAddress())) {
       peers.computeIfAbsent(address, _ -> new Peer(address, storage.stalls()));
     }
@@ -239,7 +244,6 @@ final class HeartbeatExchange {
     if (peer.pendingCall != null) {
       peer.pendingCall.cancel();
     }
-    peer.hasSentHeartbeat = true;
     Heartbeat.Builder heartbeat =
         createHeartbeat(peer.address, null)
             .setIsHandshake(!peer.isReachable())
@@ -302,7 +306,11 @@ final class HeartbeatExchange {
         boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
         peer.progress.recordResponse(isKnownProcess, loop.getMonotonicMillis());
         peer.markReachable();
+        if (heartbeat.getHasNoRoute() && !peer.hasNoRoute && isKnownProcess) {
+          recordLoss(peer);
+        }
         peer.answeredRequestMillis = requestMillis;
+        peer.hasNoRoute = heartbeat.getHasNoRoute();
         peer.reportedOwners = heartbeat.getOwnersList();
         peer.reportedOwners.forEach(owner -> addPeer(owner.getAddress()));
         acceptHeartbeat(peer, heartbeat);
@@ -324,7 +332,8 @@ final class HeartbeatExchange {
   }
 
   private void recordLoss(Peer peer) {
-    peer.progress.recordLoss(loop.getMonotonicMillis());
+    lossMillis = loop.getMonotonicMillis();
+    peer.progress.recordLoss(lossMillis);
     publishEvidence();
   }
 
@@ -332,7 +341,6 @@ final class HeartbeatExchange {
     long nowMillis = loop.getMonotonicMillis();
     boolean isSameCaller = request.getProcessId() == peer.callerProcessId;
     peer.progress.recordRequest(isKnownProcess || isSameCaller, nowMillis);
-    peer.isUnconfirmed &= request.getProcessId() != peer.processId;
     if (!isSameCaller || request.getSequence() > peer.callerSequence) {
       peer.callerProcessId = request.getProcessId();
       peer.callerSequence = request.getSequence();
@@ -345,7 +353,6 @@ final class HeartbeatExchange {
       if (!isKnownProcess) {
         // A process that this server cannot call has holders too.
         recordInput(peer, request);
-        conflictReports.acceptHeartbeat(peer, request, peers.values());
       }
     }
     publishEvidence();
@@ -363,7 +370,7 @@ final class HeartbeatExchange {
   /** Delays deadlines until each peer is heard after them, since it may hold a renewal. */
   private void publishEvidence() {
     long nowMillis = loop.getMonotonicMillis();
-    long startMillis = runningPeers.getSilenceStartMillis(peers.values(), nowMillis);
+    long startMillis = Long.MAX_VALUE;
     InputProgress input = probes.getProgress();
     for (Peer peer : peers.values()) {
       boolean isResponseDue = peer.isReachable() && peer.pendingCall != null;
@@ -371,9 +378,6 @@ final class HeartbeatExchange {
           Math.min(startMillis, peer.progress.getSilenceStartMillis(isResponseDue, nowMillis));
       if (peer.isReachable() || peer.progress.isCalling(nowMillis)) {
         input = input.combineWith(peer.progress.getInput());
-      }
-      if (nowMillis < peer.discoveryEndMillis && peer.findRoute(peers.values()).isEmpty()) {
-        startMillis = Math.min(startMillis, peer.discoveryStartMillis);
       }
     }
     storage.stalls().setPeerSilenceStart(startMillis);
@@ -404,7 +408,6 @@ final class HeartbeatExchange {
       peer.heartbeat = heartbeat;
       peer.processId = heartbeat.getProcessId();
       recordInput(peer, heartbeat);
-      conflictReports.acceptHeartbeat(peer, heartbeat, peers.values());
       listener.onHeartbeat(heartbeat);
     }
     listener.onPeerUpdate(peer, previous);
@@ -424,7 +427,6 @@ final class HeartbeatExchange {
         .setSequence(++heartbeatCount)
         .setFeatureLevel(storage.featureLevel().getActiveLevel())
         .setMaxFeatureLevel(self.getMaxFeatureLevel())
-        .setConflicts(storage.stalls().getConflicts().createReport(loop.getMonotonicMillis()))
         .setMonotonicMs(loop.getMonotonicMillis())
         .setClusterTimeMs(storage.clusterClock().getTimeMillis(loop));
   }

@@ -34,7 +34,7 @@ final class MemberRegistry {
 
   private final Storage storage;
   private final Member self;
-  private final MemberListener onMember;
+  private final Consumer<Member> onMember;
   private final Predicate<Member> isAbandoned;
   private final LevelListener onFeatureLevel;
   private final Consumer<String> onRefused;
@@ -51,7 +51,7 @@ final class MemberRegistry {
   MemberRegistry(
       Storage storage,
       Member self,
-      MemberListener onMember,
+      Consumer<Member> onMember,
       Predicate<Member> isAbandoned,
       LevelListener onFeatureLevel,
       Consumer<String> onRefused) {
@@ -113,11 +113,10 @@ final class MemberRegistry {
     }
     raiseFeatureLevel(listed.getFeatureLevel(), /* haveOlderServersStopped= */ false);
     Map<String, Member> members = new TreeMap<>();
-    boolean mayBeStale = !listed.getMembersList().contains(self);
     for (Member member : listed.getMembersList()) {
       if (!isAbandoned.test(member)) {
         members.put(member.getAddress(), member);
-        onMember.acceptMember(member, mayBeStale);
+        onMember.accept(member);
       }
     }
     boolean isListed = self.equals(members.put(self.getAddress(), self));

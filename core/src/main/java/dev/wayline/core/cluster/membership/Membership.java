@@ -2,6 +2,7 @@ package dev.wayline.core.cluster.membership;
 
 import static dev.wayline.core.cluster.health.LatencyMonitor.TICK_MILLIS;
 
+import com.google.common.collect.Lists;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.cluster.health.LatencyMonitor;
@@ -54,6 +55,8 @@ public final class Membership {
   private final Collection<Peer> peers;
   private final MemberRegistry registry;
   private final ClockRecorder clockRecorder;
+  private final ServingQuorum quorum;
+  private final ClocksWriter clocksWriter;
   private final StoreMonitor storeMonitor;
   private final StoreIsolationDetector isolationDetector;
   private final LoopProbes probes;
@@ -69,6 +72,7 @@ public final class Membership {
   /** Whether this server, which has left, commits its own open calls while no other owns roots. */
   private boolean isFallbackOwner;
 
+  private boolean isExcluded;
   private long viewNumber;
   private long ownersDigest;
   private long tickCount;
@@ -139,6 +143,9 @@ public final class Membership {
             listener::onFeatureLevelAgreed,
             listener::onRefused);
     this.clockRecorder = new ClockRecorder(storage);
+    this.quorum = new ServingQuorum(address, heartbeats::isPortClosed);
+    this.clocksWriter =
+        new ClocksWriter(storage, clockRecorder, quorum, heartbeats, this::updateQuorum);
     this.storeMonitor = new StoreMonitor(storage);
     this.isolationDetector = new StoreIsolationDetector(storeMonitor, peers);
     this.latencyMonitor = new LatencyMonitor(loop, probes, storage.counters());
@@ -151,7 +158,7 @@ public final class Membership {
   public void start() {
     heartbeats.start();
     registry.start();
-    clockRecorder.loadReadings();
+    clockRecorder.loadReadings(quorum::acceptRead);
     loop.schedule(TICK_MILLIS, this::runTick);
   }
 
@@ -160,7 +167,7 @@ public final class Membership {
     isFallbackOwner = isShutdown && phase == Phase.SERVING;
     phase = phase == Phase.SERVING ? Phase.LEAVING : Phase.LEFT;
     heartbeats.sendHeartbeats(/* hasChanged= */ true);
-    clockRecorder.saveReadings();
+    clocksWriter.writeLastReadings(listOwnerAddresses());
     loop.schedule(
         TICK_MILLIS / 10,
         () -> {
@@ -186,14 +193,15 @@ public final class Membership {
     int previousWeight = weights.getWeight();
     // A server without roots proves its store link with probes.
     storeMonitor.updateStatus(
-        weights.getWeight() == 0 || isolationDetector.hasPeerWith(StoreStatus.SILENT));
-    heartbeats.countTick(weights.isOverloaded(latencyMonitor.getHealth()), phase == Phase.SERVING);
+        weights.getWeight() == 0
+            || isolationDetector.hasPeerWith(StoreStatus.SILENT)
+            || !quorum.hasQuorum());
+    heartbeats.countTick(weights.isOverloaded(latencyMonitor.getHealth()));
+    updateQuorum();
+    quorum.countTick(storeMonitor.getStatus());
     advancePhase();
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
       isolationDetector.countTick();
-      if (isolationDetector.isAwaitingPeers()) {
-        storage.stalls().getConflicts().recordRefusal(loop.getMonotonicMillis());
-      }
       // A fallback owner has closed its port, so holders cannot renew, and no lease may expire.
       boolean isUnavailable =
           isolationDetector.isAwaitingPeers() || (phase == Phase.LEFT && view.isOwning(address));
@@ -210,7 +218,35 @@ public final class Membership {
       heartbeats.sendHeartbeats(/* hasChanged= */ weights.getWeight() != previousWeight);
     }
     // A later reading would count a fallback owner's outage against the leases.
-    clockRecorder.countTick(phase != Phase.LEFT && view.isOwner(address, RootId.CATALOG));
+    if (phase != Phase.LEFT) {
+      clocksWriter.countTick(
+          phase == Phase.SERVING,
+          view.owners().isEmpty() || view.isOwner(address, RootId.CATALOG),
+          listOwnerAddresses());
+    }
+  }
+
+  private boolean canOwn() {
+    return isolationDetector.canOwn() && !quorum.isExcluded();
+  }
+
+  private List<String> listOwnerAddresses() {
+    return Lists.transform(view.owners(), Owner::address);
+  }
+
+  private void updateQuorum() {
+    quorum.getList().getAddressesList().forEach(heartbeats::addPeer);
+    quorum.setConnectedAddresses(heartbeats.findConnectedAddresses());
+    storage.stalls().recordQuorum(quorum.hasQuorum(), loop.getMonotonicMillis());
+    if (isExcluded != quorum.isExcluded()) {
+      isExcluded = quorum.isExcluded();
+      logger.info(
+          "{} {}; the serving servers are {}",
+          address,
+          isExcluded ? "is cut off from the quorum and stops serving" : "is in the quorum again",
+          quorum.getList().getAddressesList());
+      updateView();
+    }
   }
 
   private void updateTable() {
@@ -300,7 +336,7 @@ public final class Membership {
         .setStoreWriteLatencyUs(latencyMonitor.getHealth().getStoreLatencyUs());
     listener.onHealthSample(
         latencyMonitor.getBusyStoreLatencyMicros(),
-        isolationDetector.canOwn() ? weights.getShedFraction() : 1,
+        canOwn() ? weights.getShedFraction() : 1,
         health.build());
   }
 
@@ -320,7 +356,7 @@ public final class Membership {
     publishOutage();
     List<Owner> owners = new ArrayList<>();
     Map<String, Long> processIds = new LinkedHashMap<>();
-    if ((phase == Phase.SERVING || phase == Phase.LEAVING) && isolationDetector.canOwn()) {
+    if ((phase == Phase.SERVING || phase == Phase.LEAVING) && canOwn()) {
       owners.add(new Owner(address, address, weights.getWeight(), loopCount));
     }
     for (Peer peer : peers) {
@@ -329,7 +365,7 @@ public final class Membership {
       }
       peer.findRoute(peers).ifPresent(owners::add);
     }
-    if (owners.isEmpty() && isFallbackOwner && isolationDetector.canOwn()) {
+    if (owners.isEmpty() && isFallbackOwner && canOwn()) {
       owners.add(new Owner(address, address, weights.getWeight(), loopCount));
     }
     owners.sort(Comparator.comparing(Owner::address));
@@ -352,7 +388,7 @@ public final class Membership {
     public Heartbeat.Builder describeServer(@Nullable Heartbeat request) {
       Heartbeat.Builder heartbeat =
           Heartbeat.newBuilder()
-              .setOwning(phase == Phase.SERVING && isolationDetector.canOwn())
+              .setOwning(phase == Phase.SERVING && canOwn())
               .setWeight(weights.getWeight())
               .setLoopCount(loopCount)
               .setViewNumber(viewNumber)
@@ -365,19 +401,27 @@ public final class Membership {
               .setOutage(outages.createReport())
               .setStoreStatus(storeMonitor.getStatus());
       if (request != null && request.getOwnersDigest() != ownersDigest) {
-        heartbeat.addAllOwners(view.listDirectOwners());
+        view.listDirectOwners().stream()
+            .filter(owner -> !heartbeats.isSilent(owner.getAddress()))
+            .forEach(heartbeat::addOwners);
       }
       if (request == null
           ? planner.hasMovedSlots()
           : request.getTableVersion() < heartbeat.getTableVersion()) {
         heartbeat.setTable(planner.getTable());
       }
+      clocksWriter.describeState(heartbeat, request);
       return heartbeat;
     }
 
     @Override
     public void onHeartbeat(Heartbeat heartbeat) {
       outages.acceptReport(heartbeat.getOutage());
+      if (heartbeat.hasClocksVersion() || !quorum.hasQuorum()) {
+        // The sender may be what connects this server to the new list.
+        updateQuorum();
+      }
+      clocksWriter.acceptHeartbeat(heartbeat);
     }
 
     @Override

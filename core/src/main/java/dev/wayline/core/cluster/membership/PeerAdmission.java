@@ -7,7 +7,6 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.Unconditional;
-import dev.wayline.core.proto.ConflictReport;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Members.Member;
 import java.util.HashSet;
@@ -29,7 +28,6 @@ final class PeerAdmission {
   private final Set<Long> pendingProcessIds = new HashSet<>();
   private boolean isPublishing;
   private boolean hasEverPublished;
-  private long previousWriteMillis;
 
   PeerAdmission(Storage storage, Member self) {
     this.storage = storage;
@@ -44,29 +42,21 @@ final class PeerAdmission {
     return isPublishing;
   }
 
-  /**
-   * Writes this process's object, which others delete when they take the process for dead. It also
-   * carries the report for {@link ConflictReports}.
-   */
+  /** Writes this process's object, which others delete when they take the process for dead. */
   void publishProcess() {
     if (isPublishing) {
       return;
     }
     isPublishing = true;
-    long startMillis = storage.loop().getMonotonicMillis();
-    ConflictReport.Builder report = storage.stalls().getConflicts().createReport(startMillis);
-    report.setPreviousWriteMs(previousWriteMillis);
     storage
         .store()
         .putObject(
             ObjectNames.getProcessName(self.getProcessId()),
             Envelope.encodeObject(
-                Envelope.Kind.MEMBERS,
-                Members.newBuilder().addMembers(self).setConflicts(report).build()),
+                Envelope.Kind.MEMBERS, Members.newBuilder().addMembers(self).build()),
             new Unconditional(),
             Priority.RENEWAL,
             (result, _) -> {
-              previousWriteMillis = storage.loop().getMonotonicMillis() - startMillis;
               isPublishing = result instanceof Failed;
               hasEverPublished |= !isPublishing;
               return !isPublishing;

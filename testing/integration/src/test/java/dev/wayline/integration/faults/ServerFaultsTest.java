@@ -46,19 +46,20 @@ class ServerFaultsTest extends ClusterFixture {
   }
 
   @Test
-  void splitServerLosesItsPeersAndKeepsTheStore() {
+  void splitServerRefusesWhileTheMajorityServes() {
     startCluster(createOptions(Layout.PACKED));
     runCycles(client, 1);
 
     cluster.splitServer(0);
 
     client.selectServer(1).waitForOwningServers(2);
-    client.selectServer(0).waitForOwningServers(1);
-    // An isolated server refuses these calls.
-    runCycles(client.selectServer(0), 2);
+    Waits.waitUntil("the split server is not ready", () -> !cluster.isServerReady(0));
+    assertThat(client.selectServer(0).sendAttempt(createGetState("key-0")).getFailure().getCode())
+        .isEqualTo(FailureCode.UNAVAILABLE);
+    runCycles(client.selectServer(1), 2);
     cluster.rejoinServer(0);
     client.selectServer(1).waitForOwningServers(SERVER_COUNT);
-    runCycles(client.selectServer(1), 3);
+    runCycles(client.selectServer(0), 3);
   }
 
   @ParameterizedTest
