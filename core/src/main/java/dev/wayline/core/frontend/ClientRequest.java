@@ -44,6 +44,7 @@ final class ClientRequest implements Cancellable {
   private final ClusterClock clusterClock;
 
   private final CommandSender sender;
+  private final RequestFingerprints fingerprints;
   private final Consumer<Response> callback;
   private final Request request;
   private final int requestedTimeoutMillis;
@@ -64,12 +65,17 @@ final class ClientRequest implements Cancellable {
   private boolean isFinished;
 
   ClientRequest(
-      Storage storage, CommandSender sender, Request request, Consumer<Response> callback) {
+      Storage storage,
+      CommandSender sender,
+      RequestFingerprints fingerprints,
+      Request request,
+      Consumer<Response> callback) {
     this.storage = storage;
     this.loop = storage.loop();
     this.clusterClock = storage.clusterClock();
 
     this.sender = sender;
+    this.fingerprints = fingerprints;
     this.callback = callback;
     this.requestedTimeoutMillis =
         request.getTimeoutMs() <= 0 ? Integer.MAX_VALUE : request.getTimeoutMs();
@@ -86,7 +92,7 @@ final class ClientRequest implements Cancellable {
     hasRequestId = !requestId.isEmpty();
     requestKey =
         RequestKey.newBuilder()
-            .setFingerprint(RequestFingerprints.computeFingerprint(request))
+            .setFingerprint(fingerprints.computeFingerprint(request))
             .setHigh(digest.high())
             .setLow((int) digest.low())
             .setTimeMs(

@@ -15,6 +15,7 @@ import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
@@ -92,8 +93,9 @@ final class CompleteOperation {
         () ->
             followUps.encodeFollowUps(
                 directory,
+                FollowUps.BATCHES_FIELD_NUMBER,
                 encoded -> {
-                  command.setComplete(complete.setFollowUps(encoded.toByteString()));
+                  command.setComplete(complete.setFollowUps(encoded));
                   reserveGroups(
                       clientRequest,
                       queue,

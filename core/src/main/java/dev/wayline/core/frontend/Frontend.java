@@ -35,6 +35,7 @@ public final class Frontend {
 
   private final Storage storage;
   private final CommandSender sender;
+  private final RequestFingerprints fingerprints = new RequestFingerprints();
   private final StateOperations state;
   private final KeyListing keyListing;
   private final EnqueueOperation enqueue;
@@ -58,7 +59,7 @@ public final class Frontend {
     PartitionWindows windows = new PartitionWindows(storage, sender);
     this.enqueue = new EnqueueOperation(directory, windows);
     this.dequeue = new DequeueOperation(directory, windows, new RedirectRecorder(storage, sender));
-    this.groups = new GroupOperations(directory);
+    this.groups = new GroupOperations(directory, fingerprints);
     this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory);
     this.queues = new QueueAdministration(directory);
@@ -66,7 +67,7 @@ public final class Frontend {
 
   public Cancellable handleRequest(
       Request request, long arrivalMillis, Consumer<Response> callback) {
-    ClientRequest clientRequest = new ClientRequest(storage, sender, request, callback);
+    ClientRequest clientRequest = createClientRequest(request, callback);
     clientRequest.setArrivalMillis(arrivalMillis);
     try {
       switch (request.getOperationCase()) {
@@ -122,8 +123,7 @@ public final class Frontend {
 
   public Service.Upload openUpload(PutStateRequest header, Consumer<Response> callback) {
     ClientRequest clientRequest =
-        new ClientRequest(
-            storage, sender, Request.newBuilder().setPutState(header).build(), callback);
+        createClientRequest(Request.newBuilder().setPutState(header).build(), callback);
     try {
       return state.openUpload(clientRequest, header);
     } catch (InvalidRequestException e) {
@@ -134,10 +134,17 @@ public final class Frontend {
 
   public Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
     try {
-      return state.openDownload(request, sink);
+      return state.openDownload(
+          createClientRequest(Request.newBuilder().setGetState(request).build(), _ -> {}),
+          request,
+          sink);
     } catch (InvalidRequestException e) {
       sink.onFailure(e.toFailure());
       return Cancellable.NONE;
     }
+  }
+
+  private ClientRequest createClientRequest(Request request, Consumer<Response> callback) {
+    return new ClientRequest(storage, sender, fingerprints, request, callback);
   }
 }

@@ -1,6 +1,8 @@
 package dev.wayline.core.frontend;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
@@ -17,6 +19,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.MessagePriority;
@@ -31,9 +34,17 @@ import java.util.function.Function;
 final class GroupOperations {
   private static final Command.Empty EMPTY = Command.Empty.getDefaultInstance();
 
-  private final QueueDirectory directory;
+  private static final ImmutableList<Integer> BATCH_FIELD_NUMBERS =
+      ImmutableList.of(
+          FollowUps.BATCHES_FIELD_NUMBER,
+          FollowUps.FAILURE_BATCHES_FIELD_NUMBER,
+          FollowUps.CANCEL_BATCHES_FIELD_NUMBER);
 
-  GroupOperations(QueueDirectory directory) {
+  private final QueueDirectory directory;
+  private final RequestFingerprints fingerprints;
+
+  GroupOperations(QueueDirectory directory, RequestFingerprints fingerprints) {
+    this.fingerprints = fingerprints;
     this.directory = directory;
   }
 
@@ -63,20 +74,17 @@ final class GroupOperations {
             .setHasCancelBatches(request.getCancelFollowUpsCount() > 0)
             .setFingerprint(computeFingerprint(omitDefaultPriorities(request)))
             .setAlternativeFingerprint(computeFingerprint(request));
-    Join.<FollowUpEncoder, FollowUps>runAll(
+    Join.<FollowUpEncoder, ByteString>runAll(
         encoders,
-        (each, onEncoded, _) -> each.encodeFollowUps(directory, onEncoded),
+        (each, onEncoded, _) ->
+            each.encodeFollowUps(
+                directory, BATCH_FIELD_NUMBERS.get(encoders.indexOf(each)), onEncoded),
         lists -> {
-          FollowUps payload =
-              lists.get(0).toBuilder()
-                  .addAllFailureBatches(lists.get(1).getBatchesList())
-                  .addAllCancelBatches(lists.get(2).getBatchesList())
-                  .build();
           sendCommand(
               clientRequest,
               Command.newBuilder()
                   .setGroup(group)
-                  .setCreateGroup(create.setFollowUps(payload.toByteString())),
+                  .setCreateGroup(create.setFollowUps(Payloads.concatenateParts(lists))),
               Response.Builder::setCreateGroup,
               refusal ->
                   refusal.getRefusal() == FailureCode.INVALID_ARGUMENT
@@ -87,9 +95,8 @@ final class GroupOperations {
         clientRequest::sendFailure);
   }
 
-  private static int computeFingerprint(CreateGroupRequest request) {
-    return RequestFingerprints.computeFingerprint(
-        Request.newBuilder().setCreateGroup(request).build());
+  private int computeFingerprint(CreateGroupRequest request) {
+    return fingerprints.computeFingerprint(Request.newBuilder().setCreateGroup(request).build());
   }
 
   private static CreateGroupRequest omitDefaultPriorities(CreateGroupRequest request) {

@@ -170,7 +170,7 @@ final class ReceiptOperations {
   /** {@code routes} must come from {@link #loadRoutes}. */
   static Receipt parseReceipt(QueueRoutes routes, String text) {
     String queue = routes.entry().getName();
-    Receipt receipt = Receipts.decodeReceipt(queue, text);
+    Receipt.Builder receipt = Receipts.decodeReceipt(queue, routes.digest(), text);
     if (receipt == null
         || Integer.compareUnsigned(receipt.getPartition(), MAX_PARTITION_INDEX) >= 0
         || receipt.getKey().length() > Limits.MAX_KEY_BYTES) {
@@ -182,7 +182,7 @@ final class ReceiptOperations {
               + '"');
     }
     // A receipt from before a change of the layout names a root that must not be created.
-    return receipt.toBuilder().setInShard(routes.isInShard(receipt.getPartition())).build();
+    return receipt.setInShard(routes.isInShard(receipt.getPartition())).build();
   }
 
   static Holder getHolder(QueueRoutes queue, Receipt receipt) {

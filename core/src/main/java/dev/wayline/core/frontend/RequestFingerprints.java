@@ -40,15 +40,22 @@ final class RequestFingerprints {
                   operation -> Request.OperationCase.forNumber(operation.getNumber()),
                   RequestFingerprints::findIgnoredNumbers));
 
-  private RequestFingerprints() {}
+  /** Holds the encoding of most requests, so that their payloads need no new array. */
+  private final byte[] buffer = new byte[16 << 10];
 
   /**
    * Returns the operation's field number plus the CRC32C of its encoding without the ignored
    * fields. Records store it, so it must never change.
    */
-  static int computeFingerprint(Request request) {
+  int computeFingerprint(Request request) {
+    Request covered = removeValue(request);
+    int byteCount = covered.getSerializedSize();
+    byte[] encoding = byteCount <= buffer.length ? buffer : new byte[byteCount];
+    CodedOutputStream output = CodedOutputStream.newInstance(encoding);
+    // The order of a map's entries can differ between the attempts of a request.
+    output.useDeterministicSerialization();
     try {
-      byte[] encoding = serializeInOrder(removeValue(request));
+      covered.writeTo(output);
       return computeChecksum(encoding, request.getOperationCase())
           + request.getOperationCase().getNumber();
     } catch (IOException e) {
@@ -56,7 +63,7 @@ final class RequestFingerprints {
     }
   }
 
-  /** Keeps {@link #serializeInOrder} from copying the state, which the checksum ignores. */
+  /** Saves a copy of the state, which the checksum ignores. */
   private static Request removeValue(Request request) {
     return switch (request.getOperationCase()) {
       case COMPLETE ->
@@ -65,15 +72,6 @@ final class RequestFingerprints {
           Request.newBuilder().setPutState(request.getPutState().toBuilder().clearData()).build();
       default -> request;
     };
-  }
-
-  /** Sorts the entries of maps, whose order can differ between the attempts of a request. */
-  private static byte[] serializeInOrder(Request request) throws IOException {
-    byte[] encoding = new byte[request.getSerializedSize()];
-    CodedOutputStream output = CodedOutputStream.newInstance(encoding);
-    output.useDeterministicSerialization();
-    request.writeTo(output);
-    return encoding;
   }
 
   /** Skips the ignored fields in {@code encoding}, because clearing them would need reflection. */

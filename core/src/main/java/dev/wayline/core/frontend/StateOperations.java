@@ -11,7 +11,6 @@ import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.ListStateVersionsRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.PutStateResponse;
-import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.admission.AdmissionQueue;
 import dev.wayline.core.objectstore.Digests;
@@ -141,12 +140,11 @@ final class StateOperations {
             }));
   }
 
-  Cancellable openDownload(GetStateRequest request, DownloadSink sink) {
+  Cancellable openDownload(
+      ClientRequest clientRequest, GetStateRequest request, DownloadSink sink) {
     RootId root = sender.getKeyRoot(Validation.checkKey(request.getKey()));
     ValueReader reader = new ValueReader(chunkLoader, sender, request.getKey(), sink);
-    ClientRequest clientRequest =
-        new ClientRequest(
-            storage, sender, Request.newBuilder().setGetState(request).build(), _ -> {});
+
     clientRequest.sendCommand(
         root, prepareRead(clientRequest, request).setKey(request.getKey()), reader::start);
     return () -> {

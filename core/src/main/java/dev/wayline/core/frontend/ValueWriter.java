@@ -9,6 +9,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.MemoryPool;
@@ -172,7 +173,7 @@ final class ValueWriter implements Service.Upload {
       onStaged.accept(
           NewState.newBuilder()
               .setValue(isInline() ? value : value.setBlob(blob))
-              .setData(buffered)
+              .setData(Payloads.compactSlice(buffered))
               .build());
     }
     while (buffered.size() < chunkBytes

@@ -83,7 +83,7 @@ public final class Digests {
   }
 
   // The JDK copies a read-only buffer before hashing it, and ByteString offers no other view.
-  private static void visitArrays(ByteString data, Consumer<ByteBuffer> visitor) {
+  static void visitArrays(ByteString data, Consumer<ByteBuffer> visitor) {
     try {
       UnsafeByteOperations.unsafeWriteTo(data, new VisitingOutput(visitor));
     } catch (IOException e) {

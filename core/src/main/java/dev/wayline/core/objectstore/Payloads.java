@@ -19,6 +19,15 @@ public final class Payloads {
     return payload.getLength() + payload.getData().size();
   }
 
+  /** Returns {@code data}, or a copy if it would keep over a third more than its size in memory. */
+  public static ByteString compactSlice(ByteString data) {
+    long[] retainedBytes = {0};
+    Digests.visitArrays(data, part -> retainedBytes[0] += part.capacity());
+    return 3 * retainedBytes[0] <= 4L * data.size()
+        ? data
+        : UnsafeByteOperations.unsafeWrap(data.toByteArray());
+  }
+
   public static void verifyChecksum(ByteString data, int expectedCrc32c, int offset)
       throws CorruptObjectException {
     if (Digests.computeCrc32c(data) != expectedCrc32c) {

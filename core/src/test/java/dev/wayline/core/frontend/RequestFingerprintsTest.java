@@ -21,7 +21,8 @@ final class RequestFingerprintsTest {
         Message operation = drawMessage(request.newBuilderForField(field));
 
         assertThat(
-                RequestFingerprints.computeFingerprint(request.setField(field, operation).build()))
+                new RequestFingerprints()
+                    .computeFingerprint(request.setField(field, operation).build()))
             .as("%s", request)
             .isEqualTo(computeReleasedChecksum(operation) + field.getNumber());
       }

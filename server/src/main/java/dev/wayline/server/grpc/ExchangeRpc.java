@@ -5,7 +5,6 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
-import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.server.gateway.Caller;
@@ -35,12 +34,11 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   private final GrpcApi.Credentials credentials;
   private final BatchDecoder decoder;
   private final Map<Long, Cancellable> waitingCalls = new HashMap<>();
-  private ResponseBatch.@Nullable Builder batch;
+  private @Nullable ResponseBatchWriter batch;
 
   /** The caller of the present batch, once its first call has been authenticated. */
   private @Nullable Caller batchCaller;
 
-  private int batchBytes;
   private int openCallCount;
   private boolean isFlushScheduled;
   private boolean hasInputEnded;
@@ -129,7 +127,7 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
                 if (isWaiting) {
                   waitingCalls.remove(callId);
                 }
-                addResponse(callId, response.toBuilder());
+                addResponse(callId, response);
               });
       if (isWaiting) {
         waitingCalls.replace(callId, call);
@@ -140,7 +138,7 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   @Override
   public void onRefusal(long callId, Failure failure) {
     gateway.recordRefusal(failure);
-    addResponse(callId, Response.newBuilder().setFailure(failure));
+    addResponse(callId, Response.newBuilder().setFailure(failure).build());
   }
 
   @Override
@@ -183,23 +181,19 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
     List.copyOf(waitingCalls.values()).forEach(call -> call.cancelWithReason(Reason.DISCONNECTION));
   }
 
-  private void addResponse(long callId, Response.Builder result) {
+  private void addResponse(long callId, Response response) {
     if (stream.hasEnded()) {
       return;
     }
-    Response response = result.setCallId(callId).build();
-    int byteCount = response.getSerializedSize();
-    if (batchBytes + byteCount > BATCH_BYTES) {
+    if (batch != null && batch.getSize() + response.getSerializedSize() > BATCH_BYTES) {
       sendBatch();
     }
-    openBatch().addResponses(response);
-    batchBytes += byteCount;
-    stream.sendBuffer.addBytes(byteCount);
+    stream.sendBuffer.addBytes(openBatch().addResponse(callId, response));
   }
 
-  private ResponseBatch.Builder openBatch() {
+  private ResponseBatchWriter openBatch() {
     if (batch == null) {
-      batch = ResponseBatch.newBuilder();
+      batch = new ResponseBatchWriter();
       scheduleFlush();
     }
     return batch;
@@ -224,14 +218,10 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
     if (batch == null) {
       return;
     }
-    ResponseBatch message =
-        batch
-            .setDraining(stream.connection.isDraining())
-            .setShedFraction(gateway.getShedFraction())
-            .build();
+    ResponseBatchWriter message = batch;
     batch = null;
-    stream.sendBuffer.addBytes(-batchBytes);
-    batchBytes = 0;
-    stream.sendAndFlush(message);
+    stream.sendBuffer.addBytes(-message.getSize());
+    message.setServerStatus(stream.connection.isDraining(), gateway.getShedFraction());
+    stream.sendAndFlush(message.getSize(), message);
   }
 }

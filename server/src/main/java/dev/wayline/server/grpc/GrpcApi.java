@@ -20,6 +20,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates RPCs and dispatches them. One instance serves every loop.
@@ -38,8 +39,29 @@ public final class GrpcApi {
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
   /** The credentials of one stream, which a changed token file can invalidate. */
-  interface Credentials {
-    Caller authenticateCaller() throws RefusedException;
+  final class Credentials {
+    private final GrpcConnection connection;
+    private final @Nullable String authorization;
+    private @Nullable Object version;
+    private @Nullable Caller caller;
+
+    private Credentials(GrpcConnection connection, @Nullable String authorization) {
+      this.connection = connection;
+      this.authorization = authorization;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    Caller authenticateCaller() throws RefusedException {
+      Object presentVersion = authenticator.getVersion();
+      if (caller == null || version != presentVersion) {
+        caller =
+            new Caller(
+                authenticator.authenticateCaller(authorization, connection.hasCertificate),
+                connection.client);
+        version = presentVersion;
+      }
+      return caller;
+    }
   }
 
   public GrpcApi(Authenticator authenticator, Metrics metrics, BooleanSupplier readiness) {
@@ -94,13 +116,9 @@ public final class GrpcApi {
       stream.reserveMemory();
       return new HealthRpc(stream, path, readiness);
     }
-    ClientConnection connection = stream.connection.client;
+
     String authorization = Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null);
-    Credentials credentials =
-        () ->
-            new Caller(
-                authenticator.authenticateCaller(authorization, stream.connection.hasCertificate),
-                connection);
+    Credentials credentials = new Credentials(stream.connection, authorization);
     Caller caller = credentials.authenticateCaller();
     stream.reserveMemory();
     Operation operation = OPERATIONS_BY_PATH.get(path);

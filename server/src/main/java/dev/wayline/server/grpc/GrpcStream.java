@@ -181,15 +181,14 @@ final class GrpcStream {
    * controller's queues, and reaches the socket as a single buffer. See
    * journal/measurements/cycle-cpu.md.
    */
-  void sendAndFlush(MessageLite message) {
-    int messageBytes = message.getSerializedSize();
+  void sendAndFlush(int messageBytes, MessageWriter message) {
     int dataBytes = MessageDeframer.HEADER_BYTES + messageBytes;
     if (dataBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
         || !hasSentHeaders
         || hasEnded
         || !connection.tryTakeSendWindow(streamId, dataBytes)) {
       sendBuffer.writeBytes(
-          encodeMessage(messageBytes, message::writeTo),
+          encodeMessage(messageBytes, message),
           data -> {
             ChannelFuture result = writeData(data);
             connection.flushFrames();

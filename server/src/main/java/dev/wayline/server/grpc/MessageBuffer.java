@@ -5,13 +5,18 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 
-/** Collects and parses one protobuf message. It reserves the memory for each step beforehand. */
+/**
+ * Collects and parses one protobuf message. It reserves the memory for each step beforehand. The
+ * message's byte strings are slices of the buffer, so one that outlives the reservation needs
+ * {@link Payloads#compactSlice}.
+ */
 final class MessageBuffer {
   private final RequestMemory memory;
   private final byte[] bytes;
@@ -34,7 +39,12 @@ final class MessageBuffer {
       memory.reserveFor(
           bytes.length,
           countFields(CodedInputStream.newInstance(bytes), prototype.getDescriptorForType()));
-      return (T) DiscardUnknownFieldsParser.wrap(prototype.getParserForType()).parseFrom(bytes);
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+      input.enableAliasing(true);
+      Message message =
+          DiscardUnknownFieldsParser.wrap(prototype.getParserForType()).parseFrom(input);
+      input.checkLastTagWas(0);
+      return (T) message;
     } catch (IOException exception) {
       throw new FramingException(
           "The %s is malformed: %s"

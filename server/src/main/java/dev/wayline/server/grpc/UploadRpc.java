@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.port.Service.Upload;
 import dev.wayline.server.gateway.Caller;
 import dev.wayline.server.gateway.Operation;
@@ -55,7 +56,7 @@ final class UploadRpc extends MessageHandler<PutStateRequest> {
             "The first PutState message needs sha256 or size, which tell a complete value from a cancelled upload.");
       }
     }
-    parts.add(message.getData());
+    parts.add(Payloads.compactSlice(message.getData()));
     writeParts();
   }
 

@@ -19,6 +19,11 @@ public record Authenticator(@Nullable Supplier<TokenFile> tokens, boolean requir
     return tokens != null || requiresCertificate;
   }
 
+  /** Returns an object whose identity changes whenever the tokens do. */
+  public Object getVersion() {
+    return tokens == null ? this : tokens.get();
+  }
+
   /** Returns the caller that the {@code authorization} header identifies. */
   public Principal authenticateCaller(@Nullable String authorization, boolean hasCertificate)
       throws RefusedException {

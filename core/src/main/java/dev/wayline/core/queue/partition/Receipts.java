@@ -1,12 +1,16 @@
 package dev.wayline.core.queue.partition;
 
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Receipt;
-import java.nio.BufferUnderflowException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The text forms of message IDs and receipts. */
@@ -15,35 +19,44 @@ public final class Receipts {
 
   /** Adds a checksum, which detects a damaged text. */
   public static String encodeReceipt(String queue, Receipt receipt) {
-    ByteString data = receipt.toByteString();
-    ByteBuffer buffer =
-        ByteBuffer.allocate(Integer.BYTES + data.size()).putInt(computeChecksum(queue, data));
-    data.copyTo(buffer);
-    return HexFormat.of().formatHex(buffer.array());
+    byte[] data = new byte[Integer.BYTES + receipt.getSerializedSize()];
+    try {
+      receipt.writeTo(
+          CodedOutputStream.newInstance(data, Integer.BYTES, data.length - Integer.BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteBuffer.wrap(data).putInt(computeChecksum(queue, data));
+    return HexFormat.of().formatHex(data);
   }
 
   /** Returns null unless {@code text} came from {@link #encodeReceipt} with the same queue. */
   public static @Nullable Receipt decodeReceipt(String queue, String text) {
+    Receipt.Builder receipt = decodeReceipt(queue, Digests.hashText(queue), text);
+    return receipt == null ? null : receipt.build();
+  }
+
+  /** As {@link #decodeReceipt(String, String)}, for a caller that has the queue's digest. */
+  public static Receipt.@Nullable Builder decodeReceipt(String queue, Digest digest, String text) {
     try {
-      ByteBuffer buffer = ByteBuffer.wrap(HexFormat.of().parseHex(text));
-      int checksum = buffer.getInt();
-      ByteString data = ByteString.copyFrom(buffer);
-      if (checksum != computeChecksum(queue, data)) {
+      byte[] data = HexFormat.of().parseHex(text);
+      if (data.length < Integer.BYTES || Ints.fromByteArray(data) != computeChecksum(queue, data)) {
         return null;
       }
-      Receipt receipt = Receipt.parseFrom(data);
-      return !receipt.hasQueueDigest() || receipt.getQueueDigest() == Digests.hashText(queue).high()
-          ? receipt.toBuilder().clearQueueDigest().build()
+      Receipt.Builder receipt =
+          Receipt.newBuilder().mergeFrom(data, Integer.BYTES, data.length - Integer.BYTES);
+      return !receipt.hasQueueDigest() || receipt.getQueueDigest() == digest.high()
+          ? receipt.clearQueueDigest()
           : null;
-    } catch (IllegalArgumentException
-        | BufferUnderflowException
-        | InvalidProtocolBufferException e) {
+    } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
       return null;
     }
   }
 
   /** Different names can have one hash code, but earlier releases verify nothing else. */
-  private static int computeChecksum(String queue, ByteString data) {
-    return Digests.computeCrc32c(data) ^ queue.hashCode();
+  private static int computeChecksum(String queue, byte[] data) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data, Integer.BYTES, data.length - Integer.BYTES);
+    return (int) checksum.getValue() ^ queue.hashCode();
   }
 }
