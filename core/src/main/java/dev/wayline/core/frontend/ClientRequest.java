@@ -247,10 +247,13 @@ final class ClientRequest implements Cancellable {
     sendCommand(root, command, 0, onReply);
   }
 
-  /**
-   * Sends a command whose record is distinguished by {@code salt}, and returns that record's key.
-   */
-  RequestKey sendCommand(RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
+  /** Sends a command whose record is distinguished by {@code salt}. */
+  void sendCommand(RootId root, Command.Builder command, long salt, Consumer<Reply> onReply) {
+    sendPrepared(prepareCommand(root, command, salt).build(), onReply);
+  }
+
+  /** Gives {@code command} its root, its times and the key of its record. */
+  Command.Builder prepareCommand(RootId root, Command.Builder command, long salt) {
     if (requestKey != null) {
       int valueFingerprint =
           command.hasNewState()
@@ -259,18 +262,20 @@ final class ClientRequest implements Cancellable {
       command.setRequest(
           createRecordKey(salt).setFingerprint(requestKey.getFingerprint() ^ valueFingerprint));
     }
-    if (!isFinished) {
-      timer.cancel();
-      isWriteSent |= command.hasWriteState();
-      command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
-      if (pollCancelReason == Reason.DISCONNECTION) {
-        loop.execute(() -> onReply.accept(DISCONNECTED));
-      } else {
-        openWait =
-            sender.sendCommand(command.build(), arrivalMillis, pollCancelReason != null, onReply);
-      }
+    return command.setRoot(root.toRef()).setWaitMs(waitMillis).setTimeoutMs(getTimeoutMillis());
+  }
+
+  void sendPrepared(Command command, Consumer<Reply> onReply) {
+    if (isFinished) {
+      return;
     }
-    return command.getRequest();
+    timer.cancel();
+    isWriteSent |= command.hasWriteState();
+    if (pollCancelReason == Reason.DISCONNECTION) {
+      loop.execute(() -> onReply.accept(DISCONNECTED));
+    } else {
+      openWait = sender.sendCommand(command, arrivalMillis, pollCancelReason != null, onReply);
+    }
   }
 
   RequestKey.Builder createRecordKey(long salt) {

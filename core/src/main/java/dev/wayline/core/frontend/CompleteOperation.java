@@ -19,7 +19,6 @@ import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.NewState;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.queue.delivery.GroupReservations;
 import dev.wayline.core.runtime.Outcomes;
 import java.security.MessageDigest;
@@ -132,20 +131,18 @@ final class CompleteOperation {
       Command.Builder command,
       @Nullable NextDequeue next,
       FailureHandler onFailure) {
-    RequestKey record =
-        clientRequest.sendCommand(
-            root,
-            command,
-            0,
-            reply -> {
-              if (reply.hasFailure()) {
-                onFailure.handleFailure(reply.getFailure(), clientRequest::sendFailure);
-              } else {
-                sendResponse(clientRequest, reply, next);
-              }
-            });
-    if (next != null) {
-      next.onCommandSent(root, record);
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply.hasFailure()) {
+            onFailure.handleFailure(reply.getFailure(), clientRequest::sendFailure);
+          } else {
+            sendResponse(clientRequest, reply, next);
+          }
+        };
+    if (next == null) {
+      clientRequest.sendCommand(root, command, onReply);
+    } else {
+      next.sendCall(clientRequest.prepareCommand(root, command, 0), onReply);
     }
   }
 

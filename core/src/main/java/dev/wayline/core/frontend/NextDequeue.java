@@ -11,7 +11,6 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.queue.relay.PartitionLocality;
 import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.task.TaskRules;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code next} of a completion or an acknowledgement. If that call goes to the partition's own
- * root, the dequeue travels behind it and shares its commit. If it completes a task on another
+ * root, the dequeue travels in its command and shares its commit. If it completes a task on another
  * root, its first attempt sends the dequeue at the same time, and the partition holds the dequeue
  * until the completion has reached it. Any other dequeue follows the call's success.
  *
@@ -60,22 +59,29 @@ final class NextDequeue {
             .setSelector(drawSelector());
   }
 
-  /** Notes that the call's only command has just been sent to {@code root}. */
-  void onCommandSent(RootId root, RequestKey request) {
-    if (receipt.getSkipsNext()) {
+  /** Sends the call's only command, which is prepared, and if possible the dequeue with it. */
+  void sendCall(Command.Builder command, Consumer<Reply> onReply) {
+    if (!receipt.getSkipsNext() && RootId.fromRef(command.getRoot()).equals(partitionRoot)) {
+      Command.Builder next =
+          Command.newBuilder().setDequeue(dequeue.setAfterRequest(command.getRequest()));
+      dequeue.clearAfterRequest();
+      clientRequest.sendPrepared(
+          command
+              .setNext(PartitionCaller.prepareStep(clientRequest, queue, partition, next, 0))
+              .build(),
+          callReply -> {
+            reply = callReply.hasNext() ? callReply.getNext() : null;
+            onReply.accept(callReply);
+          });
       return;
     }
-    if (root.equals(partitionRoot)) {
-      sendDequeue(dequeue.clone().setAfterRequest(request));
-      return;
-    }
-
-    if (clientRequest.isFirstAttempt()) {
+    clientRequest.sendPrepared(command.build(), onReply);
+    if (!receipt.getSkipsNext() && clientRequest.isFirstAttempt()) {
       Command.ConcurrentCompletion.Builder completion =
           Command.ConcurrentCompletion.newBuilder()
               .setSequence(receipt.getSequence())
               .setAttempt(receipt.getAttempt())
-              .setRequestHash(TaskRules.hashRequest(request));
+              .setRequestHash(TaskRules.hashRequest(command.getRequest()));
       sendDequeue(dequeue.clone().setConcurrentCompletion(completion));
     }
   }

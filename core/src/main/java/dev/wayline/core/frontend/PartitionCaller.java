@@ -9,7 +9,6 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.RootRef;
 import java.util.function.Consumer;
 
@@ -65,14 +64,14 @@ final class PartitionCaller {
             });
   }
 
-  /** Sends a command to one partition, and returns the key of its record. */
-  static RequestKey sendCommand(
+  /** Sends a command to one partition. */
+  static void sendCommand(
       ClientRequest clientRequest,
       QueueRoutes queue,
       PartitionRef partition,
       Command.Builder command,
       Consumer<Reply> onReply) {
-    return sendStep(clientRequest, queue, partition, command, 0, onReply);
+    sendStep(clientRequest, queue, partition, command, 0, onReply);
   }
 
   void followRedirects(
@@ -127,16 +126,26 @@ final class PartitionCaller {
   }
 
   /** As {@link #sendCommand}, with a record of its own for each {@code stepIndex}. */
-  static RequestKey sendStep(
+  static void sendStep(
       ClientRequest clientRequest,
       QueueRoutes queue,
       PartitionRef partition,
       Command.Builder command,
       int stepIndex,
       Consumer<Reply> onReply) {
+    clientRequest.sendPrepared(
+        prepareStep(clientRequest, queue, partition, command, stepIndex).build(), onReply);
+  }
+
+  static Command.Builder prepareStep(
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      PartitionRef partition,
+      Command.Builder command,
+      int stepIndex) {
     RootId root = RootId.forPartition(queue.format(), partition);
     long salt = getRootSalt(root) + (command.getDequeue().getIsNext() ? NEXT_SALT : 0) + stepIndex;
-    return clientRequest.sendCommand(root, command.setQueue(queue.entry()), salt, onReply);
+    return clientRequest.prepareCommand(root, command.setQueue(queue.entry()), salt);
   }
 
   static long getRootSalt(RootId root) {

@@ -23,7 +23,6 @@ import dev.wayline.core.proto.NackReason;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.partition.Receipts;
 import dev.wayline.core.runtime.NumberFloors;
@@ -287,35 +286,34 @@ final class ReceiptOperations {
     Receipt first = receipts.getFirst();
     List<Receipt> sent =
         Lists.transform(receipts, receipt -> invalidateIfBeforeRecovery(queue, receipt));
-    RootId root;
-    RequestKey record;
+    Command.Builder command;
     if (first.getKey().isEmpty()) {
       PartitionRef partition = queue.getPartition(first.getPartition(), first.getInShard());
-      root = RootId.forPartition(queue.format(), partition);
-      record =
-          PartitionCaller.sendCommand(
+      command =
+          PartitionCaller.prepareStep(
               clientRequest,
               queue,
               partition,
               operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(sent)),
-              onReply);
+              0);
     } else {
-      root = RootId.forKey(queue.format(), first.getKey());
+      RootId root = RootId.forKey(queue.format(), first.getKey());
       // Each of a request's tasks needs its own record, even in a shared root.
       long salt = Digests.hashText(first.getToken() + "/" + first.getKey()).high();
-      Command.Builder command =
-          operation.forTask.apply(getHolder(queue, sent.getFirst())).setKey(first.getKey());
-      record =
-          clientRequest.sendCommand(
+      command =
+          clientRequest.prepareCommand(
               root,
-              command,
-              salt,
-              command.hasRelease()
-                  ? addResultTransfer(clientRequest, queue, command.build(), onReply)
-                  : onReply);
+              operation.forTask.apply(getHolder(queue, sent.getFirst())).setKey(first.getKey()),
+              salt);
     }
     if (next != null) {
-      next.onCommandSent(root, record);
+      next.sendCall(command, onReply);
+    } else if (command.hasRelease()) {
+      Command release = command.build();
+      clientRequest.sendPrepared(
+          release, addResultTransfer(clientRequest, queue, release, onReply));
+    } else {
+      clientRequest.sendPrepared(command.build(), onReply);
     }
   }
 

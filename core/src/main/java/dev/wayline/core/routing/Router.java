@@ -282,7 +282,16 @@ public final class Router implements CommandSender {
   }
 
   private void submitCall(Call call) {
-    passCall(call, storeAdmission::submitCall);
+    passCall(call, this::startCall);
+  }
+
+  private void startCall(Call call) {
+    Call next = call.takeNext();
+    storeAdmission.submitCall(call);
+    if (next != null) {
+      slotLoads.recordCommand(next.getRootId());
+      submitCall(next);
+    }
   }
 
   /** Gives {@code call} to {@code next}, unless it or the view has changed while it waited. */

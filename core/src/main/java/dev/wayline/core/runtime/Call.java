@@ -47,6 +47,8 @@ public final class Call implements CallView {
   private boolean isCongested;
   private int holdCount;
   private @Nullable Reply heldReply;
+  private boolean isNextStarted;
+  private @Nullable Reply nextReply;
 
   /** Set once {@link Deduplicator} has found the request ID's time ahead of the cluster time. */
   boolean hasFutureId;
@@ -80,12 +82,12 @@ public final class Call implements CallView {
   /** {@code toReceiverMillis} returns a lower bound of the receiver's clock at a local time. */
   public Forward toForward(LongUnaryOperator toReceiverMillis) {
     int elapsedMillis = getMillisUntil(loop.getMonotonicMillis());
-    Command forwarded = command;
+    Command forwarded = isNextStarted ? command.toBuilder().clearNext().build() : command;
     if (isWaitCancelled) {
-      forwarded = command.toBuilder().clearWaitMs().build();
+      forwarded = forwarded.toBuilder().clearWaitMs().build();
     } else if (isWaitEnded) {
       forwarded =
-          command.toBuilder().setWaitMs(Math.min(command.getWaitMs(), elapsedMillis)).build();
+          forwarded.toBuilder().setWaitMs(Math.min(command.getWaitMs(), elapsedMillis)).build();
     }
     return Forward.newBuilder()
         .setCommand(forwarded)
@@ -100,7 +102,32 @@ public final class Call implements CallView {
 
   /** Returns a call that continues this one on another loop of the same server. */
   public Call copyTo(Loop otherLoop, Consumer<Reply> otherCallback) {
-    Call copy = new Call(otherLoop, command, arrivalMillis, otherCallback);
+    Call copy = createCopy(otherLoop, command, otherCallback);
+    copy.isNextStarted = isNextStarted;
+    return copy;
+  }
+
+  /**
+   * Returns a call for the command's {@code next}, the first time only. This call's reply waits for
+   * it and includes it. From now on each is applied again and rerouted by itself.
+   */
+  public @Nullable Call takeNext() {
+    if (!command.hasNext() || isNextStarted) {
+      return null;
+    }
+    isNextStarted = true;
+    Runnable releaseReply = holdReply();
+    return createCopy(
+        loop,
+        command.getNext(),
+        reply -> {
+          nextReply = reply;
+          releaseReply.run();
+        });
+  }
+
+  private Call createCopy(Loop otherLoop, Command otherCommand, Consumer<Reply> otherCallback) {
+    Call copy = new Call(otherLoop, otherCommand, arrivalMillis, otherCallback);
     copy.forwardDeadlineMillis = forwardDeadlineMillis;
     copy.hopCount = hopCount;
     copy.isHopCountReset = isHopCountReset;
@@ -323,7 +350,13 @@ public final class Call implements CallView {
       replyMemory.releaseAll();
     }
     onFinish.run();
-    callback.accept(isCongested ? reply.toBuilder().setIsCongested(true).build() : reply);
+    if (isCongested) {
+      callback.accept(reply.toBuilder().setIsCongested(true).build());
+    } else if (nextReply != null && !reply.hasFailure()) {
+      callback.accept(reply.toBuilder().setNext(nextReply).build());
+    } else {
+      callback.accept(reply);
+    }
   }
 
   /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */
