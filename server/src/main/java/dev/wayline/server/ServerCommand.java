@@ -96,6 +96,13 @@ public final class ServerCommand implements Callable<Integer> {
   private Duration drainDelay = Duration.ofSeconds(5);
 
   @Option(
+      names = "--warm-up-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Before joining a busy cluster, compile the server's code on synthetic load for at most this long. Default: 15s.")
+  private Duration warmUpTimeout = Duration.ofSeconds(15);
+
+  @Option(
       names = "--log-format",
       paramLabel = "text|json",
       description = "The format of the log on standard error. Default: text.")
@@ -132,6 +139,7 @@ public final class ServerCommand implements Callable<Integer> {
             (format, hasMd5Tags) -> nodeOptions.toConfig(listenAddress, format, hasMd5Tags),
             listenAddress,
             threadCount,
+            warmUpTimeout,
             hooks)
         .runServer();
   }
@@ -149,6 +157,7 @@ public final class ServerCommand implements Callable<Integer> {
           connectionCount > 0, "--max-connections must be positive, not %s.", connectionCount);
       checkArgument(!stateDirectory.toString().isEmpty(), "--state-directory must not be empty.");
       checkArgument(threadCount > 0, "--threads must be positive, not %s.", threadCount);
+      checkArgument(!warmUpTimeout.isNegative(), "--warm-up-timeout must not be negative.");
       ServerConfig config =
           new ServerConfig(
               socketAddress,

@@ -4,7 +4,7 @@ import dev.wayline.core.port.Node;
 
 /**
  * Lets a launcher wrap a server's parts, so that fault injection needs no switch in production
- * code. Each method runs on the starting thread, before the node starts.
+ * code. Each method runs before the node starts, and later for the private nodes of a warm-up.
  */
 public interface ServerHooks {
   ServerHooks NONE = new ServerHooks() {};

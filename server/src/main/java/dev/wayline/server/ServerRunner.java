@@ -1,37 +1,27 @@
 package dev.wayline.server;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
-import dev.wayline.core.node.WaylineNode;
-import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Format;
 import dev.wayline.server.connection.ConnectionLimit;
-import dev.wayline.server.metrics.StoreMetrics;
-import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.store.ProbeResult;
 import dev.wayline.store.RoutingCheck;
 import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
 import dev.wayline.store.StoreProbe;
 import dev.wayline.transport.DescriptorBudget;
-import dev.wayline.transport.NettyTransport;
-import dev.wayline.transport.UncaughtExceptions;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +40,7 @@ record ServerRunner(
     BiFunction<Format, Boolean, NodeConfig> createNodeConfig,
     String listenAddress,
     int threadCount,
+    Duration warmUpTimeout,
     ServerHooks hooks) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerRunner.class);
 
@@ -63,14 +54,12 @@ record ServerRunner(
         .addKeyValue("tls", config.security().tls() != null)
         .addKeyValue("authentication", config.security().authenticator().isEnabled())
         .log("Starting");
-    EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, "wayline");
-    EventLoopGroup controlGroup = NettyTransport.createEventLoopGroup(1, "wayline-control");
-    UncaughtExceptions.setHandler(group, ServerRunner::exitAfterException);
-    UncaughtExceptions.setHandler(controlGroup, ServerRunner::exitAfterException);
     DescriptorBudget descriptors = ConnectionLimit.createBudget(config.maxConnectionCount());
-    try (S3StoreFactory stores = new S3StoreFactory(storeConfig, descriptors)) {
-      return startNode(
-          group, NettyLoop.wrapGroup(controlGroup).getFirst(), stores, descriptors.clientPermits());
+    try (S3StoreFactory stores = new S3StoreFactory(storeConfig, descriptors);
+        ServerLoops loops =
+            new ServerLoops(
+                "wayline", threadCount, config, stores, hooks, ServerRunner::exitAfterException)) {
+      return startNode(loops, stores, descriptors.clientPermits());
     } catch (UnusableBucketException exception) {
       LOGGER.error("Cannot use the bucket {}: {}", storeConfig.getUrl(), exception.getMessage());
       return ExitCode.SOFTWARE;
@@ -80,36 +69,15 @@ record ServerRunner(
           listenAddress,
           Throwables.getRootCause(exception).getMessage());
       return ExitCode.SOFTWARE;
-    } finally {
-      for (EventLoopGroup ended : List.of(controlGroup, group)) {
-        ended.shutdownGracefully(0, 2, TimeUnit.SECONDS).await(5, TimeUnit.SECONDS);
-      }
     }
   }
 
-  private int startNode(
-      EventLoopGroup group,
-      NettyLoop controlLoop,
-      S3StoreFactory stores,
-      Semaphore connectionPermits)
+  private int startNode(ServerLoops loops, S3StoreFactory stores, Semaphore connectionPermits)
       throws IOException, InterruptedException, UnusableBucketException {
-    List<NettyLoop> loops = NettyLoop.wrapGroup(group);
-    StoreMetrics storeMetrics = new StoreMetrics();
-    List<Node.LoopResources> resources = new ArrayList<>();
-    PeerNetwork peers = new PeerNetwork(controlLoop.getEventLoop(), config.security());
-    for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
-      EventLoop eventLoop = loop.getEventLoop();
-      resources.add(
-          hooks.decorateResources(
-              resources.size(),
-              new Node.LoopResources(
-                  loop,
-                  stores.createStore(eventLoop, storeMetrics),
-                  peers.createTransport(eventLoop))));
-    }
     // First, so that nothing is written to a mistyped prefix.
-    Format format = formatOptions.readFormat(loops.getFirst(), resources.getFirst().store());
-    ProbeResult probe = probeUntilReachable(resources.getFirst());
+    Format format =
+        formatOptions.readFormat(loops.getFirstLoop(), loops.getFirstResources().store());
+    ProbeResult probe = probeUntilReachable(loops.getFirstResources());
     if (probe instanceof ProbeResult.Unsafe(String reason)) {
       LOGGER.error("The store is not safe to use: {}", reason);
       return ExitCode.SOFTWARE;
@@ -117,20 +85,19 @@ record ServerRunner(
     ProbeResult.Safe safe = (ProbeResult.Safe) probe;
     // Only `wayline init` creates a bucket, and refuses these.
     safe.risks().forEach(risk -> LOGGER.warn("The store is at risk: {}", risk.getDescription()));
-    checkRouting(stores, loops.getFirst());
+    checkRouting(stores, loops.getFirstLoop());
     NodeConfig nodeConfig = createNodeConfig.apply(format, safe.hasMd5Tags());
     Executor stateWriter =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("wayline-state").daemon().factory());
     LocalState localState = new StateDirectory(stateDirectory, storeConfig, stateWriter);
-    Node node =
-        hooks.decorateNode(
-            new WaylineNode(
-                nodeConfig, resources, FeatureLevel.LATEST, localState, config.memory()));
-    peers.followStoreLatency(node::getStoreLatencyMicros);
-    WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
-    server.getMetrics().addStoreMetrics(storeMetrics);
-    return serveUntilSignal(server, nodeConfig);
+    WarmUp warmUp =
+        warmUpTimeout.isZero()
+            ? WarmUp.NONE
+            : new WarmUpCluster(
+                config, nodeConfig.layout(), safe.hasMd5Tags(), hooks, warmUpTimeout);
+    return serveUntilSignal(
+        loops.createServer(nodeConfig, localState, warmUp, connectionPermits), nodeConfig);
   }
 
   static void checkRouting(S3StoreFactory stores, NettyLoop loop)

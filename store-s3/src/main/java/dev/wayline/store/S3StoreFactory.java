@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
 /**
@@ -78,6 +80,16 @@ public final class S3StoreFactory implements AutoCloseable {
       connectors.add(new Connector(endpoint, selector, sslContext, limits.baseTimeout()));
       checksums.add(new UploadChecksums(/* needsMd5= */ !config.endpoints().isEmpty()));
     }
+  }
+
+  /** Creates a factory for a store that checks no signature. It consults no credential source. */
+  public static S3StoreFactory createWithoutCredentials(StoreConfig config) {
+    AwsCredentials placeholder = AwsBasicCredentials.create("none", "none");
+    return new S3StoreFactory(
+        config,
+        new CredentialsCache(() -> placeholder, CREDENTIALS_POLL_INTERVAL),
+        SslContextBuilder.forClient(),
+        ClientLimits.DEFAULT);
   }
 
   /** Returns a store for {@code loop}, which comes from {@link NettyTransport}. */

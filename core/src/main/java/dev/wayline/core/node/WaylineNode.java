@@ -33,6 +33,7 @@ import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.TransferMemory;
+import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.rollback.RollbackDetector;
@@ -59,6 +60,7 @@ public final class WaylineNode implements Node {
   private final List<LoopResources> resources;
   private final LocalState localState;
   private final TransferMemory memory;
+  private final WarmUp warmUp;
   private final ChunkCache chunks;
   private final int controlIndex;
   private final Loop controlLoop;
@@ -92,7 +94,8 @@ public final class WaylineNode implements Node {
         resources,
         maxFeatureLevel,
         localState,
-        TransferMemory.createForHeap(MIN_HEAP_CHUNK_COUNT * config.chunkBytes()));
+        TransferMemory.createForHeap(MIN_HEAP_CHUNK_COUNT * config.chunkBytes()),
+        WarmUp.NONE);
   }
 
   /** Creates a node that shares {@code memory} with its transports. */
@@ -101,7 +104,9 @@ public final class WaylineNode implements Node {
       List<LoopResources> resources,
       int maxFeatureLevel,
       LocalState localState,
-      TransferMemory memory) {
+      TransferMemory memory,
+      WarmUp warmUp) {
+    this.warmUp = warmUp;
     this.localState = localState;
     this.memory = memory;
     this.chunks = new ChunkCache(memory.chunkCacheBytes());
@@ -170,6 +175,7 @@ public final class WaylineNode implements Node {
   public boolean isReady() {
     return view.isServing(config.address())
         && shedFraction < 1
+        && !health.getJoining()
         && !isLeaving
         && !rollbackDetector.isAlarmed();
   }
@@ -216,6 +222,7 @@ public final class WaylineNode implements Node {
 
   private void leaveCluster(boolean isShutdown, Runnable onDone) {
     isLeaving = true;
+    warmUp.stop();
     controlLoop.execute(
         () -> {
           if (membership == null) {
@@ -286,6 +293,7 @@ public final class WaylineNode implements Node {
             format,
             resources.getLast().peers(),
             slotLoads,
+            warmUp,
             new Membership.Listener() {
               @Override
               public void onViewChange(View newView) {
@@ -311,6 +319,7 @@ public final class WaylineNode implements Node {
                 health = newHealth;
                 storeLatencyMicros = newStoreLatencyMicros;
                 shedFraction = newShedFraction;
+                reportFirstReadiness();
               }
 
               @Override
@@ -376,7 +385,11 @@ public final class WaylineNode implements Node {
   private void publishView(View newView) {
     routers.forEach(router -> router.getLoop().execute(() -> router.setView(newView)));
     view = newView;
-    if (newView.isServing(config.address()) && onFirstReady != null) {
+    reportFirstReadiness();
+  }
+
+  private void reportFirstReadiness() {
+    if (view.isServing(config.address()) && !health.getJoining() && onFirstReady != null) {
       controlLoop.execute(onFirstReady);
       onFirstReady = null;
     }

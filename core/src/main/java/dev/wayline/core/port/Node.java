@@ -26,7 +26,7 @@ public interface Node {
 
   /**
    * Returns whether the server has started, is not shutting down, can reach the store, and is not
-   * much slower than its peers.
+   * much slower than its peers. In a busy cluster, it must also be able to replace a peer.
    */
   boolean isReady();
 

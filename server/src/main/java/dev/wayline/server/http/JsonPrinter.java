@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * translates a message's binary encoding, whose fields are in the order of their numbers, because
  * reading each field by reflection costs more. See journal/measurements/transport-cpu.md.
  */
-final class JsonPrinter {
+public final class JsonPrinter {
   private static final JsonFactory FACTORY = new JsonFactory();
   private static final Map<Descriptor, ImmutableList<Field>> FIELDS_BY_TYPE =
       new ConcurrentHashMap<>();
@@ -57,7 +57,7 @@ final class JsonPrinter {
     this.output = output;
   }
 
-  static ByteBuf printMessage(Message message) {
+  public static ByteBuf printMessage(Message message) {
     byte[] encoding = message.toByteArray();
     ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer(encoding.length / 3 * 5 + 512);
     try (JsonGenerator output =

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +64,24 @@ public final class Tls {
             files,
             () -> loadContexts(certificateFile, keyFile, authorityFile, requestsClientCertificate),
             failure -> LOGGER.error("Keeping the previous TLS files: {}", failure.getMessage()));
+  }
+
+  private Tls(Contexts fixedContexts) {
+    this.contexts = () -> fixedContexts;
+    this.peerName = null;
+  }
+
+  /**
+   * Returns TLS with this certificate for servers in this process that call each other on loopback.
+   * They verify no certificate, because it need not name that address.
+   */
+  public Tls createLoopbackCopy() throws IOException {
+    SslContext peer =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build();
+    return new Tls(new Contexts(contexts.get().server, peer));
   }
 
   private static Contexts loadContexts(

@@ -4,10 +4,9 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node.LoopResources;
 import dev.wayline.server.ServerHooks;
-import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 
 /** Injects network partitions and clock jumps into a server by wrapping the core's ports. */
@@ -19,7 +18,7 @@ final class ServerFaults implements ServerHooks {
   static final String ALL_PEERS = "*";
 
   private final Set<String> blockedPeers = ConcurrentHashMap.newKeySet();
-  private final List<LoopResources> loops = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<LoopResources> firstLoop = new CompletableFuture<>();
   private volatile long clockOffsetMillis;
 
   /** Applies a line of the form {@code <command> <argument>}. */
@@ -36,7 +35,7 @@ final class ServerFaults implements ServerHooks {
 
   @Override
   public LoopResources decorateResources(int loopIndex, LoopResources resources) {
-    loops.add(resources);
+    firstLoop.complete(resources);
     return new LoopResources(
         new OffsetClockLoop(resources.loop()),
         resources.store(),
@@ -44,7 +43,7 @@ final class ServerFaults implements ServerHooks {
   }
 
   private void injectException(ExceptionSite site) {
-    LoopResources resources = loops.getFirst();
+    LoopResources resources = firstLoop.join();
     resources.loop().execute(() -> site.injectException(resources));
   }
 

@@ -38,6 +38,7 @@ public final class LatencyMonitor {
   private long cpuMillis;
   private long failureCount;
   private long commandCount;
+  private long forwardCount;
   private long admissionMillis;
 
   public LatencyMonitor(Loop controlLoop, LoopProbes probes, Counters counters) {
@@ -58,6 +59,11 @@ public final class LatencyMonitor {
         || probes.listLagsMillis().stream().anyMatch(lagMillis -> lagMillis > LOOP_STALL_MILLIS);
   }
 
+  public boolean hasExceededFailureTimeout() {
+    return controlLoop.getMonotonicMillis() - tickDueMillis
+        > Peer.UNREACHABLE_TICK_COUNT * TICK_MILLIS;
+  }
+
   public boolean hasResumedFromLongPause() {
     return controlLoop.getMonotonicMillis() - tickDueMillis > REPLACED_MILLIS;
   }
@@ -73,6 +79,7 @@ public final class LatencyMonitor {
     long newWriteMillis = counters.getTotal(Counter.STORE_TIMED_WRITE_MILLIS);
     long newWrittenBytes = counters.getTotal(Counter.STORE_WRITTEN_BYTES);
     long newCommandCount = counters.getTotal(Counter.COMMANDS);
+    long newForwardCount = counters.getTotal(Counter.FORWARDS);
     long newAdmissionMillis = counters.getTotal(Counter.ADMISSION_CPU_DELAY_MILLISECONDS);
     long newFailureCount = counters.getTotal(Counter.STORE_FAILURES);
     long newCpuMillis = controlLoop.getCpuMillisPerCore();
@@ -88,7 +95,7 @@ public final class LatencyMonitor {
             .setCommandsPerTick(newCommandCount - commandCount)
             .setAdmissionDelayMs(
                 (newAdmissionMillis - admissionMillis)
-                    / Math.max(1, newCommandCount - commandCount))
+                    / Math.max(1, newCommandCount - commandCount + newForwardCount - forwardCount))
             .setCpuPercent(100 * (newCpuMillis - cpuMillis) / elapsedMillis)
             .setWrittenBytesPerTick(newWrittenBytes - writtenBytes);
     // When an outage begins, only the slowest of the earlier writes still succeed.
@@ -101,6 +108,7 @@ public final class LatencyMonitor {
     writtenBytes = newWrittenBytes;
     cpuMillis = newCpuMillis;
     commandCount = newCommandCount;
+    forwardCount = newForwardCount;
     admissionMillis = newAdmissionMillis;
     addSample(sample.build());
     probes.startSample(tickDueMillis);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * server that resumes after a pause does not take the others for dead.
  */
 public final class Peer {
-  private static final int UNREACHABLE_TICK_COUNT = 4;
+  static final int UNREACHABLE_TICK_COUNT = 4;
   private static final int OVERLOADED_UNREACHABLE_TICK_COUNT = 8;
 
   /** By then, {@link #findRoute} has found a relay if there is one. */

@@ -21,6 +21,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.PeerTransport;
+import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.Heartbeat.StoreStatus;
@@ -64,7 +65,7 @@ public final class Membership {
   private final OutageTracker outages;
   private final PlacementPlanner planner;
   private final SlotLoads slotLoads;
-  private final WeightController weights = new WeightController();
+  private final WeightController weights;
   private View view = View.EMPTY;
   private @Nullable Outage outage;
   private Phase phase = Phase.REGISTERING;
@@ -118,6 +119,7 @@ public final class Membership {
       Format format,
       PeerTransport transport,
       SlotLoads slotLoads,
+      WarmUp warmUp,
       Listener listener) {
     this.storage = storage;
     this.loop = storage.loop();
@@ -152,6 +154,7 @@ public final class Membership {
     this.outages = new OutageTracker(loop);
     this.planner = new PlacementPlanner(address, format);
     this.slotLoads = slotLoads;
+    this.weights = new WeightController(warmUp);
     this.loopCount = loops.size();
   }
 
@@ -301,7 +304,7 @@ public final class Membership {
 
   private void detectStall() {
     if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
-      weights.recordStall(listOwningPeers());
+      weights.recordStall(listOwningPeers(), latencyMonitor.hasExceededFailureTimeout());
       if (latencyMonitor.hasResumedFromLongPause()) {
         weights.recordAbsence("it was paused");
       }
@@ -333,6 +336,7 @@ public final class Membership {
         .forEach(peer -> health.putPeerRoundTripsMs(peer.address, peer.roundTripMillis));
     health
         .setShareEighths(weights.getWeight())
+        .setJoining(weights.isJoining())
         .setStoreWriteLatencyUs(latencyMonitor.getHealth().getStoreLatencyUs());
     listener.onHealthSample(
         latencyMonitor.getBusyStoreLatencyMicros(),
@@ -436,6 +440,7 @@ public final class Membership {
         // Until the next tick, a peer that has just started would load this server's roots too.
         startServing();
         weights.countTick(latencyMonitor.getHealth(), listOwningPeers());
+        reportHealth();
         updateView();
         heartbeats.sendHeartbeats(/* hasChanged= */ true);
       }

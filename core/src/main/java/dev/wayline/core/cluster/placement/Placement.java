@@ -85,23 +85,17 @@ public final class Placement {
     }
   }
 
-  /**
-   * Returns the result of one round of the {@link LoadBalancer}. There must be an owner.
-   *
-   * @param cpuPercents what each owner uses for its present load, which shows its capacity
-   */
-  Placement balanceLoads(int[] slotLoads, long[] cpuPercents) {
+  /** Returns the result of one round of the {@link LoadBalancer}. There must be an owner. */
+  Placement balanceLoads(int[] slotLoads) {
     int stride = owners.stream().mapToInt(Owner::loopCount).max().orElseThrow();
     int[] holders = new int[ownerIndexes.length];
+    Arrays.setAll(holders, slot -> stride * ownerIndexes[slot] + loopIndexes[slot]);
     double[] weights = new double[stride * owners.size()];
-    for (int slot = 0; slot < holders.length; slot++) {
-      int owner = ownerIndexes[slot];
-      int loopCount = owners.get(owner).loopCount();
-      holders[slot] = stride * owner + loopIndexes[slot];
-      for (int loop = 0; loop < loopCount; loop++) {
-        weights[stride * owner + loop] +=
-            (slotLoads[slot] + 1.0) / loopCount / Math.max(1, cpuPercents[owner]);
-      }
+    for (int index = 0; index < owners.size(); index++) {
+      Owner owner = owners.get(index);
+      // If all weights are 0, all owners have slots.
+      double loopWeight = Math.max(owner.weight(), 0.01) / owner.loopCount();
+      Arrays.fill(weights, stride * index, stride * index + owner.loopCount(), loopWeight);
     }
     LoadBalancer.swapSlots(holders, weights, slotLoads);
     return new Placement(

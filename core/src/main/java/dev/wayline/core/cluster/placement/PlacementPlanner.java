@@ -6,7 +6,6 @@ import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.SlotLoadReport;
 import dev.wayline.core.proto.SlotTable;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -25,9 +24,6 @@ public final class PlacementPlanner {
 
   /** A server whose commands wait this long on average has at least one saturated loop. */
   private static final int SATURATED_DELAY_MILLIS = 20;
-
-  /** Above this mean, the overload is general, and moves would only add to it. */
-  private static final int MAX_MEAN_CPU_PERCENT = 92;
 
   /** The random low bits of a version, which order the tables of two concurrent publishers. */
   private static final int TIE_BIT_COUNT = 28;
@@ -109,12 +105,7 @@ public final class PlacementPlanner {
         slotLoads[report.getSlots(index)] += report.getCommandsPerSecond(index);
       }
     }
-    return placement.balanceLoads(
-        slotLoads,
-        heartbeats.stream()
-            .sorted(Comparator.comparing(Heartbeat::getAddress))
-            .mapToLong(owner -> owner.getHealth().getCpuPercent())
-            .toArray());
+    return placement.balanceLoads(slotLoads);
   }
 
   private static boolean isUnevenlySaturated(List<Health> owners) {
@@ -122,10 +113,8 @@ public final class PlacementPlanner {
         owners.stream()
             .filter(owner -> owner.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
             .count();
-    return saturatedCount > 0
-        && saturatedCount <= Math.ceilDiv(owners.size(), 2)
-        && owners.stream().mapToLong(Health::getCpuPercent).average().orElse(0)
-            <= MAX_MEAN_CPU_PERCENT;
+    // In a general overload, moves would only add to it.
+    return saturatedCount > 0 && saturatedCount <= Math.ceilDiv(owners.size(), 2);
   }
 
   private void publishTable(Placement published, RandomGenerator random) {

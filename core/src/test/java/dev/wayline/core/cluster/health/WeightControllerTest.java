@@ -3,53 +3,241 @@ package dev.wayline.core.cluster.health;
 import static dev.wayline.core.cluster.placement.Owner.FULL_WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class WeightControllerTest {
+  private static final int TICKS_PER_SECOND = 5;
+  private static final Health IDLE = createHealth(0, 0, 0);
+
+  /** The lag is an idle loop's tick. */
+  private static final Health BUSY = createHealth(10, 0, 2000);
+
+  private static final Health SATURATED = createHealth(20, 1000, 2000);
+
+  private final ManualWarmUp warmUp = new ManualWarmUp();
+  private final WeightController controller = new WeightController(warmUp);
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "peers have capacity,        25, 2000, 40, 0, 0",
-    "peers lack CPU time,        25, 2000, 80, 0, 8",
-    "it has more commands,       25, 6000, 40, 0, 8",
-    "all servers are busy,       95, 2000, 60, 0, 8",
-    "two peers are moving roots, 25, 2000, 40, 2, 8"
+    "peers have capacity,                 500,    0,  400,  10,   0, 0, 0",
+    "a CPU limit leaves little lag,        60,  575,  210,  10,   0, 0, 0",
+    "saturated peers still do better,      60, 1500,  210,  10, 300, 0, 0",
+    "peers are as saturated,               60,  575,  210,  10, 400, 0, 8",
+    "all machines stall,                  500,    0,  400, 100,   0, 0, 8",
+    "it has more commands,                500,    0, 6000,  10,   0, 0, 8",
+    "it does as much as its peers,        500,    0, 2000,  10,   0, 0, 8",
+    "two peers are moving roots,          500,    0,  400,  10,   0, 2, 8"
   })
-  void laggingServerGivesUpItsRootsOnlyIfThatHelps(
+  void laggingServerGivesUpAllItsRootsOnlyIfThatHelps(
       String description,
-      int cpuPercent,
+      int lagMillis,
+      int admissionMillis,
       int commandCount,
-      int peerCpuPercent,
+      int peerLagMillis,
+      int peerAdmissionMillis,
       int movingCount,
       int expectedWeight) {
-    Health peerHealth =
-        Health.newBuilder().setCpuPercent(peerCpuPercent).setCommandsPerTick(2000).build();
-    List<Heartbeat> peers =
-        IntStream.range(0, 11)
-            .mapToObj(
-                index ->
-                    Heartbeat.newBuilder()
-                        .setWeight(index < movingCount ? 1 : FULL_WEIGHT)
-                        .setUptimeMs(60_000)
-                        .setHealth(peerHealth)
-                        .build())
-            .toList();
-    Health lagging =
-        Health.newBuilder()
-            .setLoopLagMs(500)
-            .setCpuPercent(cpuPercent)
-            .setCommandsPerTick(commandCount)
-            .build();
-    WeightController controller = new WeightController();
+    joinIdleCluster();
+    Heartbeat peer = createPeer(createHealth(peerLagMillis, peerAdmissionMillis, 2000));
+    List<Heartbeat> peers = new ArrayList<>(Collections.nCopies(11 - movingCount, peer));
+    peers.addAll(Collections.nCopies(movingCount, peer.toBuilder().setWeight(1).build()));
 
-    for (int tick = 0; tick < 210; tick++) {
-      controller.countTick(tick < 200 ? peerHealth : lagging, peers);
-    }
+    runSeconds(2, createHealth(lagMillis, admissionMillis, commandCount), peers);
 
     assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "both peers have capacity,     2000,   0, 4",
+    "one peer is saturated too,    2000, 900, 8",
+    "it does more than its peers,  1600,   0, 8"
+  })
+  void saturatedServerGivesUpRootsOnlyIfPeersAreFaster(
+      String description, int peerCommandCount, int secondDelayMillis, int expectedWeight) {
+    joinIdleCluster();
+
+    runSeconds(
+        12,
+        SATURATED,
+        List.of(
+            createPeer(createHealth(10, 0, peerCommandCount)),
+            createPeer(createHealth(10, secondDelayMillis, peerCommandCount))));
+
+    assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+    assertThat(controller.getShedFraction()).isEqualTo(1 - expectedWeight / 8f);
+  }
+
+  @Test
+  void weightReturnsOnlyWithoutDelayAndAfterTheBackoff() {
+    joinIdleCluster();
+    runSeconds(12, SATURATED, createPeers(BUSY));
+    runSeconds(30, BUSY, createPeers(BUSY));
+    assertThat(controller.getWeight()).isEqualTo(4);
+    runSeconds(100, createHealth(10, 35, 1000), createPeers(BUSY));
+    assertThat(controller.getWeight()).isEqualTo(4);
+
+    runSeconds(40, BUSY, createPeers(BUSY));
+
+    assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
+  }
+
+  @Test
+  void slowerMachineProbesEverMoreRarely() {
+    joinIdleCluster();
+    List<Integer> increaseSeconds = new ArrayList<>();
+    for (int second = 0; second < 900; second++) {
+      int weight = controller.getWeight();
+      runSeconds(
+          1, createHealth(10, weight > 4 ? 500 : 0, 250 * Math.min(weight, 4)), createPeers(BUSY));
+      assertThat(controller.getWeight()).isGreaterThanOrEqualTo(4);
+      if (controller.getWeight() > weight) {
+        increaseSeconds.add(second);
+      }
+    }
+
+    assertThat(increaseSeconds).hasSize(4);
+    assertThat(increaseSeconds.get(3) - increaseSeconds.get(2)).isGreaterThan(300);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, 0", "false, 0, 8", "true, 300, 8"})
+  void stallMovesRootsOnlyIfThePeersHaveTakenThem(
+      boolean hasTimedOut, int peerAdmissionMillis, int expectedWeight) {
+    joinIdleCluster();
+
+    controller.recordStall(createPeers(createHealth(10, peerAdmissionMillis, 2000)), hasTimedOut);
+
+    assertThat(controller.getWeight()).isEqualTo(expectedWeight);
+  }
+
+  @Test
+  void serverJoinsBusyClusterAfterItsWarmUpAndIsReadyAtItsFullWeight() {
+    runSeconds(30, IDLE, createPeers(BUSY));
+    assertThat(warmUp.isRunning()).isTrue();
+    assertThat(controller.getWeight()).isZero();
+    assertThat(controller.getShedFraction()).isEqualTo(1);
+
+    warmUp.stop();
+    for (int tick = 0; tick < 50 && controller.getWeight() < FULL_WEIGHT; tick++) {
+      assertThat(controller.isJoining()).isTrue();
+      controller.countTick(BUSY, createPeers(BUSY));
+    }
+
+    assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
+    assertThat(controller.isJoining()).isFalse();
+    assertThat(controller.getShedFraction()).isZero();
+  }
+
+  @Test
+  void joiningServerTakesNoMoreThanItCanCarryAndStillBecomesReady() {
+    runSeconds(1, IDLE, createPeers(BUSY));
+    warmUp.stop();
+    for (int second = 0; second < 30; second++) {
+      runSeconds(1, createHealth(10, controller.getWeight() < 4 ? 0 : 35, 1000), createPeers(BUSY));
+    }
+
+    assertThat(controller.getWeight()).isBetween(4, 5);
+    assertThat(controller.isJoining()).isFalse();
+  }
+
+  @Test
+  void saturatedPeersEndTheWarmUp() {
+    runSeconds(1, IDLE, createPeers(BUSY));
+    runSeconds(2, IDLE, createPeers(SATURATED));
+
+    assertThat(warmUp.isRunning()).isFalse();
+    assertThat(controller.getWeight()).isEqualTo(1);
+    assertThat(controller.isJoining()).isTrue();
+  }
+
+  @Test
+  void lossOfAllPeersEndsTheWarmUpAtOnce() {
+    runSeconds(1, IDLE, createPeers(BUSY));
+    controller.countTick(IDLE, List.of());
+
+    assertThat(warmUp.isRunning()).isFalse();
+    assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
+    assertThat(controller.isJoining()).isFalse();
+  }
+
+  @Test
+  void newServersThatOutnumberTheOldOnesWarmUpToo() {
+    Heartbeat warmingPeer = createPeer(IDLE).toBuilder().setWeight(0).build();
+
+    runSeconds(5, IDLE, List.of(createPeer(BUSY), warmingPeer, warmingPeer));
+
+    assertThat(warmUp.isRunning()).isTrue();
+    assertThat(controller.getWeight()).isZero();
+  }
+
+  @Test
+  void nobodyWarmsUpAfterATotalCrash() {
+    controller.countTick(IDLE, List.of(createPeer(BUSY).toBuilder().setUptimeMs(2000).build()));
+
+    assertThat(warmUp.isRunning()).isFalse();
+    assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
+    assertThat(controller.isJoining()).isFalse();
+  }
+
+  private void joinIdleCluster() {
+    controller.countTick(IDLE, createPeers(IDLE));
+    assertThat(warmUp.isRunning()).isFalse();
+    assertThat(controller.isJoining()).isFalse();
+    runSeconds(40, BUSY, createPeers(BUSY));
+  }
+
+  private void runSeconds(int secondCount, Health own, List<Heartbeat> peers) {
+    for (int tick = 0; tick < secondCount * TICKS_PER_SECOND; tick++) {
+      controller.countTick(own, peers);
+    }
+  }
+
+  private static List<Heartbeat> createPeers(Health health) {
+    return List.of(createPeer(health), createPeer(health));
+  }
+
+  private static Heartbeat createPeer(Health health) {
+    return Heartbeat.newBuilder()
+        .setWeight(FULL_WEIGHT)
+        .setLoopCount(4)
+        .setUptimeMs(60_000)
+        .setHealth(health)
+        .build();
+  }
+
+  private static Health createHealth(int lagMillis, int admissionMillis, int commandCount) {
+    return Health.newBuilder()
+        .setLoopLagMs(lagMillis)
+        .setAdmissionDelayMs(admissionMillis)
+        .setCommandsPerTick(commandCount)
+        .build();
+  }
+
+  private static final class ManualWarmUp implements WarmUp {
+    private boolean isRunning;
+
+    @Override
+    public void start() {
+      isRunning = true;
+    }
+
+    @Override
+    public boolean isRunning() {
+      return isRunning;
+    }
+
+    @Override
+    public void stop() {
+      isRunning = false;
+    }
   }
 }

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Twelve servers of four loops have 192 shards. */
@@ -30,10 +29,10 @@ class LoadBalancerTest {
     new SplittableRandom(1).ints(135, 0, SLOT_COUNT).forEach(slot -> loads[slot] += 1300);
     assertThat(computePeakToMeanRatio(initial, loads)).isGreaterThan(1.35);
 
-    Placement balanced = runRound(runRound(runRound(initial, loads), loads), loads);
+    Placement balanced = initial.balanceLoads(loads).balanceLoads(loads).balanceLoads(loads);
 
     assertThat(computePeakToMeanRatio(balanced, loads)).isLessThan(1.15);
-    assertThat(runRound(balanced, loads)).isEqualTo(balanced);
+    assertThat(balanced.balanceLoads(loads)).isEqualTo(balanced);
     assertThat(Placement.fromTable(balanced.toTable(1), SLOT_COUNT, owners)).isEqualTo(balanced);
     assertThat(IntStream.range(0, SLOT_COUNT))
         .filteredOn(slot -> balanced.hasMoved(RootId.forShard(slot), initial))
@@ -43,19 +42,10 @@ class LoadBalancerTest {
   @Test
   void neitherNoiseNorOneHotSlotMovesAnything() {
     int[] loads = new SplittableRandom(1).ints(SLOT_COUNT, 1500, 1900).toArray();
-    assertThat(runRound(initial, loads)).isEqualTo(initial);
+    assertThat(initial.balanceLoads(loads)).isEqualTo(initial);
 
     loads[7] = 30_000;
-    assertThat(runRound(initial, loads)).isEqualTo(initial);
-  }
-
-  private Placement runRound(Placement placement, int[] slotLoads) {
-    long[] ownerLoads = new long[owners.size()];
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      ownerLoads[owners.indexOf(placement.findOwner(slot))] += slotLoads[slot];
-    }
-    return placement.balanceLoads(
-        slotLoads, LongStream.of(ownerLoads).map(load -> load / 600).toArray());
+    assertThat(initial.balanceLoads(loads)).isEqualTo(initial);
   }
 
   private static double computePeakToMeanRatio(Placement placement, int[] slotLoads) {

@@ -1,0 +1,140 @@
+package dev.wayline.core.cluster.health;
+
+import static dev.wayline.core.cluster.placement.Owner.FULL_WEIGHT;
+
+import dev.wayline.core.proto.Health;
+import dev.wayline.core.proto.Heartbeat;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a server's health with that of the peers that have roots. CPU time says nothing about
+ * capacity, because batches shrink with the load. Queueing delay shows that a server is saturated,
+ * and its throughput then is its capacity. See journal/decisions/weights-by-delay.md.
+ */
+record HealthComparison(Health own, List<Heartbeat> peers) {
+  /**
+   * Well above the tick for which an idle loop may wait. A job cycle waits about ten times, so this
+   * already doubles its latency.
+   */
+  static final long SATURATED_DELAY_MILLIS = 50;
+
+  private static final long OVERLOADED_DELAY_MILLIS = 150;
+
+  private static final long LAG_MARGIN_MILLIS = 20;
+  private static final long LATENCY_MARGIN_MILLIS = 50;
+  private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
+  private static final long COMMAND_MARGIN = 500;
+
+  /** For each loop and tick. A server whose code is not compiled yet carries three times this. */
+  private static final long BUSY_COMMAND_COUNT = 100;
+
+  /** Returns how long a call waits for CPU time: for its loop, and then for its admission. */
+  static long getDelayMillis(Health health) {
+    return health.getLoopLagMs() + health.getAdmissionDelayMs();
+  }
+
+  boolean arePeersBusy() {
+    return peers.stream().mapToLong(peer -> peer.getHealth().getCommandsPerTick()).sum()
+        > BUSY_COMMAND_COUNT * peers.stream().mapToLong(Heartbeat::getLoopCount).sum();
+  }
+
+  boolean arePeersSaturated() {
+    return peers.stream().mapToLong(peer -> getDelayMillis(peer.getHealth())).sum()
+        > SATURATED_DELAY_MILLIS * peers.size();
+  }
+
+  /** Admission keeps a saturated server's loops prompt, so lag means that the machines stall. */
+  boolean doPeersLag() {
+    return getPeerMedian(Health::getLoopLagMs) > SATURATED_DELAY_MILLIS;
+  }
+
+  /** Returns whether more roots would wait longer here than where they are. */
+  boolean isBehindPeers() {
+    return getDelayMillis(own)
+        > 2 * getPeerMedian(HealthComparison::getDelayMillis) + LAG_MARGIN_MILLIS;
+  }
+
+  /** Returns whether this server is saturated by a load that most peers carry without delay. */
+  boolean isSlowerThanPeers() {
+    long delayMillis = getDelayMillis(own);
+    // The load balancer leaves small differences, which must not protect an overloaded server.
+    long commandCount =
+        own.getCommandsPerTick() * (delayMillis < OVERLOADED_DELAY_MILLIS ? 8 : 7) / 8;
+    long fasterCount =
+        peers.stream()
+            .map(Heartbeat::getHealth)
+            .filter(
+                peer -> getDelayMillis(peer) < Math.min(SATURATED_DELAY_MILLIS, delayMillis / 4))
+            .filter(peer -> peer.getCommandsPerTick() >= commandCount)
+            .count();
+    return delayMillis >= SATURATED_DELAY_MILLIS
+        && 2 * fasterCount > peers.size()
+        && !hasMoreLoad();
+  }
+
+  /** Returns the weight for which a saturated server's throughput suffices. */
+  int estimateWeight() {
+    long peerCommandCount = getPeerMedian(Health::getCommandsPerTick);
+    return Math.clamp(
+        FULL_WEIGHT * own.getCommandsPerTick() / Math.max(1, peerCommandCount), 0, FULL_WEIGHT);
+  }
+
+  /** Describes why this server should have no roots, or returns null. */
+  @Nullable String findFault(int weight) {
+    if (hasMoreLoad() || doPeersLag()) {
+      return null;
+    }
+    long delayMillis = getDelayMillis(own);
+    long peerDelayMillis = getPeerMedian(HealthComparison::getDelayMillis);
+    if (delayMillis > 2 * (peerDelayMillis + SATURATED_DELAY_MILLIS)
+        && own.getLoopLagMs() > 2 * getPeerMedian(Health::getLoopLagMs) + LAG_MARGIN_MILLIS
+        && !keepsUpWithAThirdOf(weight)) {
+      return describeDelay();
+    }
+    // Saturation adds to the other latencies, and saturated peers would add more than they do.
+    if (Math.max(delayMillis, peerDelayMillis) >= OVERLOADED_DELAY_MILLIS) {
+      return null;
+    }
+    long peerRoundTripMillis = getPeerMedian(Health::getRoundTripMs);
+    // With one peer, a round trip does not show which end is slow.
+    if (peers.size() > 1
+        && own.getRoundTripMs() > 2 * peerRoundTripMillis + LATENCY_MARGIN_MILLIS) {
+      return describeExcess("round trip", own.getRoundTripMs(), peerRoundTripMillis);
+    }
+    long peerStoreMicros = getPeerMedian(Health::getStoreLatencyUs);
+    if (peerStoreMicros > 0
+        && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS) {
+      return describeExcess(
+          "store latency", own.getStoreLatencyUs() / 1000, peerStoreMicros / 1000);
+    }
+    return null;
+  }
+
+  private boolean keepsUpWithAThirdOf(int weight) {
+    return 3 * FULL_WEIGHT * own.getCommandsPerTick()
+        > weight * getPeerMedian(Health::getCommandsPerTick);
+  }
+
+  String describeDelay() {
+    return describeExcess(
+        "queueing delay", getDelayMillis(own), getPeerMedian(HealthComparison::getDelayMillis));
+  }
+
+  private static String describeExcess(String measure, long ownMillis, long peerMillis) {
+    return "its %s is %d ms, and its peers' %d ms".formatted(measure, ownMillis, peerMillis);
+  }
+
+  /** Load that makes this server slow would make the next owner slow too. */
+  private boolean hasMoreLoad() {
+    return own.getWrittenBytesPerTick()
+            > getPeerMedian(Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES
+        || own.getCommandsPerTick()
+            > getPeerMedian(Health::getCommandsPerTick) * 3 / 2 + COMMAND_MARGIN;
+  }
+
+  private long getPeerMedian(ToLongFunction<Health> field) {
+    return Medians.computeMedian(peers.stream().map(Heartbeat::getHealth).mapToLong(field));
+  }
+}

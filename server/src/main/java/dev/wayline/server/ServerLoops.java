@@ -1,0 +1,88 @@
+package dev.wayline.server;
+
+import com.google.common.collect.Iterables;
+import dev.wayline.core.node.WaylineNode;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.port.LocalState;
+import dev.wayline.core.port.Node;
+import dev.wayline.core.port.NodeConfig;
+import dev.wayline.core.port.WarmUp;
+import dev.wayline.server.metrics.StoreMetrics;
+import dev.wayline.server.peer.PeerNetwork;
+import dev.wayline.store.S3StoreFactory;
+import dev.wayline.transport.NettyTransport;
+import dev.wayline.transport.UncaughtExceptions;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** The event loops of one server, each with its store and its peer transport. */
+final class ServerLoops implements AutoCloseable {
+  private final ServerConfig config;
+  private final ServerHooks hooks;
+  private final EventLoopGroup group;
+  private final EventLoopGroup controlGroup;
+  private final List<NettyLoop> loops;
+  private final PeerNetwork peers;
+  private final StoreMetrics storeMetrics = new StoreMetrics();
+  private final List<Node.LoopResources> resources = new ArrayList<>();
+
+  ServerLoops(
+      String threadName,
+      int threadCount,
+      ServerConfig config,
+      S3StoreFactory stores,
+      ServerHooks hooks,
+      Thread.UncaughtExceptionHandler onException) {
+    this.config = config;
+    this.hooks = hooks;
+    this.group = NettyTransport.createEventLoopGroup(threadCount, threadName);
+    this.controlGroup = NettyTransport.createEventLoopGroup(1, threadName + "-control");
+    UncaughtExceptions.setHandler(group, onException);
+    UncaughtExceptions.setHandler(controlGroup, onException);
+    this.loops = NettyLoop.wrapGroup(group);
+    NettyLoop controlLoop = NettyLoop.wrapGroup(controlGroup).getFirst();
+    this.peers = new PeerNetwork(controlLoop.getEventLoop(), config.security());
+    for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
+      EventLoop eventLoop = loop.getEventLoop();
+      resources.add(
+          hooks.decorateResources(
+              resources.size(),
+              new Node.LoopResources(
+                  loop,
+                  stores.createStore(eventLoop, storeMetrics),
+                  peers.createTransport(eventLoop))));
+    }
+  }
+
+  NettyLoop getFirstLoop() {
+    return loops.getFirst();
+  }
+
+  Node.LoopResources getFirstResources() {
+    return resources.getFirst();
+  }
+
+  WaylineServer createServer(
+      NodeConfig nodeConfig, LocalState localState, WarmUp warmUp, Semaphore connectionPermits) {
+    Node node =
+        hooks.decorateNode(
+            new WaylineNode(
+                nodeConfig, resources, FeatureLevel.LATEST, localState, config.memory(), warmUp));
+    peers.followStoreLatency(node::getStoreLatencyMicros);
+    WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
+    server.getMetrics().addStoreMetrics(storeMetrics);
+    return server;
+  }
+
+  /** Ends the threads, which closes their sockets. */
+  @Override
+  public void close() {
+    for (EventLoopGroup ended : List.of(controlGroup, group)) {
+      ended.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+}
