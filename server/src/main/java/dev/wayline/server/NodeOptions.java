@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Node;
@@ -17,6 +18,14 @@ import picocli.CommandLine.Option;
 
 /** The flags of {@code wayline server} that configure its {@link Node}. */
 final class NodeOptions {
+  /**
+   * Lets busy shards of a {@code packed} bucket share their writes, which saves writes, bytes and
+   * latency. It is off until it has passed the tests of faults on real processes, so turn it on
+   * only for a benchmark. See journal/decisions/commit-log.md.
+   */
+  private static final boolean USES_COMMIT_LOG =
+      Boolean.getBoolean("wayline.unsupported.commitLog");
+
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
@@ -83,6 +92,7 @@ final class NodeOptions {
         cleanupIntervalMillis,
         NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
         NodeConfig.DEFAULT_CHUNK_BYTES,
-        CoreLimits.forHeap(Runtime.getRuntime().maxMemory()));
+        CoreLimits.forHeap(Runtime.getRuntime().maxMemory()),
+        USES_COMMIT_LOG ? CommitLogMode.UNDER_LOAD : CommitLogMode.NEVER);
   }
 }

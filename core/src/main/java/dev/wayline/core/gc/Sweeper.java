@@ -6,13 +6,16 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.routing.Router;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +29,11 @@ public final class Sweeper {
 
   private final Storage storage;
   private final Router router;
+  private final int shardCount;
   private final long intervalMillis;
 
-  public Sweeper(Storage storage, Router router) {
+  public Sweeper(Storage storage, Format format, Router router) {
+    this.shardCount = format.getShardCount();
     this.storage = storage;
     this.router = router;
     this.intervalMillis = storage.config().cleanupIntervalMillis();
@@ -40,15 +45,36 @@ public final class Sweeper {
         .loop()
         .schedule(
             intervalMillis,
-            () ->
-                Pipeline.runSteps(
-                    prefixIndexes,
-                    1,
-                    (index, onDone) -> sweepPage(index, null, onDone),
-                    this::scheduleSweep));
+            () -> Pipeline.runSteps(prefixIndexes, 1, this::sweepPrefix, this::scheduleSweep));
   }
 
-  private void sweepPage(int prefixIndex, @Nullable String pageToken, Runnable onDone) {
+  private void sweepPrefix(int prefixIndex, Runnable onDone) {
+    Runnable sweepLogs =
+        () ->
+            sweepPage(
+                prefixIndex,
+                ObjectNames.getLogPrefix(prefixIndex),
+                null,
+                (objects, next) ->
+                    new LogCollector(storage, router, shardCount).collectEntries(objects, next),
+                onDone);
+    boolean hasLogs = shardCount > 0 && storage.config().commitLogMode() != CommitLogMode.NEVER;
+    sweepPage(
+        prefixIndex,
+        ObjectNames.getDataPrefix(prefixIndex),
+        null,
+        (objects, next) ->
+            Pipeline.runSteps(
+                groupByRoot(objects).entrySet(), CONCURRENCY, this::collectOrphans, next),
+        hasLogs ? sweepLogs : onDone);
+  }
+
+  private void sweepPage(
+      int prefixIndex,
+      String prefix,
+      @Nullable String pageToken,
+      BiConsumer<List<ListedObject>, Runnable> collector,
+      Runnable onDone) {
     Owner owner = router.getView().placement().findOwner(prefixIndex);
     if (owner == null || !owner.address().equals(storage.config().address())) {
       onDone.run();
@@ -57,16 +83,16 @@ public final class Sweeper {
     storage
         .store()
         .listObjects(
-            ObjectNames.getDataPrefix(prefixIndex),
+            prefix,
             pageToken,
             (result, request) -> {
               if (result instanceof Page page) {
                 Runnable next =
                     page.nextPageToken() == null
                         ? onDone
-                        : () -> sweepPage(prefixIndex, page.nextPageToken(), onDone);
-                Pipeline.runSteps(
-                    groupByRoot(page).entrySet(), CONCURRENCY, this::collectOrphans, next);
+                        : () ->
+                            sweepPage(prefixIndex, prefix, page.nextPageToken(), collector, onDone);
+                collector.accept(page.objects().stream().filter(this::isOld).toList(), next);
               } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
                 return false;
               } else {
@@ -84,14 +110,16 @@ public final class Sweeper {
         _ -> onDone.run());
   }
 
-  private Map<RootId, Command.Collect.Builder> groupByRoot(Page page) {
+  /** Skipping new objects only spares their writers from staging them again. */
+  private boolean isOld(ListedObject object) {
+    return Math.abs(storage.loop().getWallMillis() - object.modifiedWallMillis()) >= intervalMillis;
+  }
+
+  private static Map<RootId, Command.Collect.Builder> groupByRoot(List<ListedObject> objects) {
     Map<RootId, Command.Collect.Builder> candidates = new LinkedHashMap<>();
-    for (ListedObject object : page.objects()) {
+    for (ListedObject object : objects) {
       DataName name = ObjectNames.parseDataName(object.name());
-      // Skipping new objects only spares their writers from staging them again.
-      boolean isNew =
-          Math.abs(storage.loop().getWallMillis() - object.modifiedWallMillis()) < intervalMillis;
-      if (name != null && !isNew) {
+      if (name != null) {
         candidates
             .computeIfAbsent(name.root(), _ -> Command.Collect.newBuilder())
             .addNames(object.name());

@@ -37,6 +37,10 @@ public final class Counters {
     ENQUEUED_MESSAGES,
     DELIVERED_MESSAGES,
     COMMITS,
+    LOG_ENTRIES,
+    /** Commit logs that ended: for a fence, a timeout, a lost root or a lower load. */
+    CLOSED_LOGS,
+    LOG_FENCES,
     FLUSHES,
     MERGES,
     EVACUATIONS,

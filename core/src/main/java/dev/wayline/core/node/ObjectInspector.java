@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import dev.wayline.core.commitlog.LogCodec;
 import dev.wayline.core.migration.stored.Format1Roots;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -17,10 +18,12 @@ import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.ClockReadings;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.LogEntry;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RollbackMarkerRecord;
 import dev.wayline.core.proto.RollbackMarkerVersion;
+import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.V1Segment;
@@ -63,14 +66,13 @@ public final class ObjectInspector {
             case BACKUP -> BackupManifest.parseFrom(envelope.message());
             case BACKUP_PART -> BackupPart.parseFrom(envelope.message());
             case ROOT -> RootVersion.parseFrom(envelope.message());
+            case LOG_ENTRY -> LogEntry.parseFrom(envelope.message());
             case SEGMENT, ITEM, CHUNK -> V1Segment.parseFrom(envelope.message());
           };
       String header =
           "kind: %s\nformat_version: %d\npayload_bytes: %d\n"
               .formatted(envelope.kind(), envelope.formatVersion(), envelope.payloads().size());
-      return (message instanceof RootVersion version
-              ? describeRoot(version)
-              : PRINTER.printToString(message))
+      return describeMessage(message)
           .lines()
           .map(line -> Ascii.truncate(line, MAX_LINE_LENGTH, "...") + "\n")
           .collect(Collectors.joining("", header, ""));
@@ -149,6 +151,23 @@ public final class ObjectInspector {
               decodedSegments));
     }
     return rows;
+  }
+
+  private static String describeMessage(Message message) {
+    return switch (message) {
+      case RootVersion version -> describeRoot(version);
+      case LogEntry entry when LogCodec.isFence(entry) -> "is_fence: true";
+      case LogEntry entry ->
+          entry.getDeltasList().stream()
+              .map(delta -> "delta {\n%s}\n".formatted(describeDelta(delta).indent(2)))
+              .collect(Collectors.joining());
+      default -> PRINTER.printToString(message);
+    };
+  }
+
+  private static String describeDelta(RootDelta delta) {
+    return PRINTER.printToString(delta.toBuilder().clearVersion())
+        + describeRoot(delta.getVersion());
   }
 
   private static String describeRoot(RootVersion version) {

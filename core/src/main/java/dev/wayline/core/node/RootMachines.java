@@ -181,7 +181,8 @@ final class RootMachines implements MachineFactory {
         root.getStorage().deleter().pinBlob(command.getPinBlob());
         call.sendReply(Reply.getDefaultInstance());
       } else {
-        root.confirmReply(call, Reply.getDefaultInstance());
+        root.confirmReply(
+            call, Reply.newBuilder().addAllLogPositions(root.listLogPositions()).build());
       }
     }
 

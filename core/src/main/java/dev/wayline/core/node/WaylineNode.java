@@ -337,7 +337,7 @@ public final class WaylineNode implements Node {
     routers
         .getFirst()
         .getLoop()
-        .execute(new Sweeper(storages.getFirst(), routers.getFirst())::scheduleSweep);
+        .execute(new Sweeper(storages.getFirst(), format, routers.getFirst())::scheduleSweep);
   }
 
   /** While views differed, another server may have written what this one's calls wait for. */

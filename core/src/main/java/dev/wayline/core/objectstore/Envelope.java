@@ -47,6 +47,7 @@ public record Envelope(int formatVersion, Kind kind, ByteString payloads, ByteSt
     BACKUP('B'),
     BACKUP_PART('P'),
     ROOT('R'),
+    LOG_ENTRY('E'),
     SEGMENT('S'),
     ITEM('I'),
     CHUNK('C');

@@ -3,6 +3,7 @@ package dev.wayline.core.objectstore;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.DataObject;
+import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.RootRef;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -31,6 +32,9 @@ public final class ObjectNames {
               + "_(?<fence>\\d{1,18})-(?<nonce>[0-9a-f]{16})"
               + "(?:-(?<key>[0-9a-f]{32})(?:-(?<sequence>[0-9a-f]{1,16}))?\\.\\d+)?");
 
+  private static final Pattern LOG_ENTRY_NAME =
+      Pattern.compile("[0-9a-f]/log/(?<id>[0-9a-f]{16})\\.(?<index>\\d{1,18})");
+
   private ObjectNames() {}
 
   /**
@@ -43,7 +47,7 @@ public final class ObjectNames {
   public record DataName(
       RootId root, long fence, long nonce, @Nullable Digest key, long writeSequence) {}
 
-  /** The name has no slash, which would make it a root's for {@link #isRootName}. */
+  /** The name has no slash, which would make it a root's for {@link #isCommitName}. */
   public static String getPingName(int endpointIndex) {
     return endpointIndex == 0 ? "ping" : Character.forDigit(endpointIndex, PREFIX_COUNT) + "-ping";
   }
@@ -65,6 +69,27 @@ public final class ObjectNames {
     return getPrefix(prefixIndex) + "key/";
   }
 
+  /** A log stays in one prefix, so that a new log can avoid a prefix that fails. */
+  public static String getLogEntryName(long logId, long index) {
+    return getLogPrefix(logId) + HexFormat.of().toHexDigits(logId) + '.' + index;
+  }
+
+  /** Returns one of the {@link #PREFIX_COUNT} prefixes of log entries. */
+  public static String getLogPrefix(long hash) {
+    return getPrefix(hash) + "log/";
+  }
+
+  /** Returns null when {@code name} is not the name of a log's entry or fence. */
+  public static @Nullable LogPosition parseLogEntryName(String name) {
+    Matcher matcher = LOG_ENTRY_NAME.matcher(name);
+    return matcher.matches()
+        ? LogPosition.newBuilder()
+            .setLogId(HexFormat.fromHexDigitsToLong(matcher.group("id")))
+            .setIndex(Long.parseLong(matcher.group("index")))
+            .build()
+        : null;
+  }
+
   public static String getDataName(RootId root, DataObject object) {
     return getDataPrefix(object.getNonce())
         + formatData(root, object.getEpoch(), object.getNonce());
@@ -83,8 +108,8 @@ public final class ObjectNames {
     return Math.max(0, Character.digit(firstCharacter, PREFIX_COUNT)) % endpointCount;
   }
 
-  /** Classifies a name that this class has built, faster than {@link #parseRootName}. */
-  public static boolean isRootName(String name) {
+  /** Returns whether a name that this class has built is that of a root or a log entry. */
+  public static boolean isCommitName(String name) {
     return name.startsWith("/", 1)
         && !name.startsWith("data/", 2)
         && !name.startsWith("witness/", 2)

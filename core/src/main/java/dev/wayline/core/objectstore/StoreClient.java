@@ -290,7 +290,7 @@ public final class StoreClient {
 
   private Operation<PutResult> createWrite(
       String name, ByteString body, Precondition precondition) {
-    boolean isCommit = ObjectNames.isRootName(name);
+    boolean isCommit = ObjectNames.isCommitName(name);
     Consumer<Consumer<PutResult>> sender =
         callback -> {
           Failed alarm = guard.getAlarm();

@@ -153,7 +153,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     if (barrier == null
         || operation.latency == null
         || checksAfterResult
-        || !ObjectNames.isRootName(operation.name)
+        || !ObjectNames.isCommitName(operation.name)
         || (baseWriteMillis.isPresent()
             && barrier.isCheckedByCas(nowMillis - baseWriteMillis.getAsLong()))) {
       return 0;

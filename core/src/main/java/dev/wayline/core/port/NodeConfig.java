@@ -24,7 +24,8 @@ public record NodeConfig(
     long cleanupIntervalMillis,
     int rootFlushBytes,
     int chunkBytes,
-    CoreLimits limits) {
+    CoreLimits limits,
+    CommitLogMode commitLogMode) {
   public static final int DEFAULT_SHARD_COUNT = 64;
   public static final long DEFAULT_CLEANUP_INTERVAL_MILLIS = 600_000;
   public static final int DEFAULT_ROOT_FLUSH_BYTES = 96 << 10;

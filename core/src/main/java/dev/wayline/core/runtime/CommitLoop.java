@@ -2,8 +2,12 @@ package dev.wayline.core.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.commitlog.CommitLog;
+import dev.wayline.core.commitlog.CommitLog.Pin;
+import dev.wayline.core.commitlog.CommitLogs;
 import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
@@ -12,22 +16,31 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.proto.LogPosition;
+import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.runtime.RootWriter.Committed;
 import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
 import dev.wayline.core.runtime.RootWriter.Refused;
+import dev.wayline.core.table.Compactor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the loaded {@link Root}. One CAS is in flight, and whatever arrives meanwhile shares the
- * next. A write that proves a version also confirms all earlier ones.
+ * next. After a CAS that names a {@link CommitLog}, commits are deltas in that log instead, and a
+ * CAS is only a checkpoint beside them. A write that proves a version also confirms all earlier
+ * ones.
  */
-final class CommitLoop {
+final class CommitLoop implements CommitLog.Member {
   /** A root with more inline rows is flushed before it is committed, so that it stays readable. */
   private static final int MAX_INLINE_BYTES = 64 << 20;
+
+  private static final long NO_CHECKPOINT = Long.MAX_VALUE;
 
   private final RootId id;
   private final Storage storage;
@@ -36,6 +49,8 @@ final class CommitLoop {
   private final OpenCalls openCalls;
   private final Listener listener;
   private final CommitSchedule schedule;
+  private final CommitLogs logs;
+  private final LogPins pins = new LogPins();
 
   /** The versions that have been built and not proved, oldest first. */
   private final Deque<Root.Commit> unconfirmedCommits = new ArrayDeque<>(1);
@@ -49,7 +64,17 @@ final class CommitLoop {
   /** When the last successful CAS since the load began. */
   private OptionalLong baseWriteMillis = OptionalLong.empty();
 
+  /** The size of the last version or delta. */
   private int writingBytes;
+
+  /** Not null while the phase is {@link Phase#LOGGING}. */
+  private @Nullable CommitLog log;
+
+  /** The next checkpoint waits until the compactor has ended this many flushes. */
+  private long checkpointFlushCount = NO_CHECKPOINT;
+
+  private boolean hasDeltaAfterCheckpoint;
+  private boolean isRetiring;
 
   private enum Phase {
     STOPPED,
@@ -58,7 +83,8 @@ final class CommitLoop {
     SCHEDULED,
     WRITING,
     /** Waits for the {@link CommitSchedule}. */
-    DELAYED
+    DELAYED,
+    LOGGING
   }
 
   /** Receives the results of the writes. */
@@ -86,6 +112,7 @@ final class CommitLoop {
     this.stalls = stalls;
     this.openCalls = openCalls;
     this.listener = listener;
+    this.logs = context.logs();
     this.schedule = new CommitSchedule(id, context, this::becomeReady);
   }
 
@@ -107,19 +134,38 @@ final class CommitLoop {
     root = null;
     phase = Phase.STOPPED;
     isCommitRequested = false;
+    log = null;
+    pins.abandon();
+  }
+
+  /** Starts no further commit, except one that takes the root out of its log. */
+  void retire() {
+    isRetiring = true;
+    leaveLog();
+  }
+
+  /** Returns whether a CAS is in flight, or the root has not left its log yet. */
+  boolean isFinishing() {
+    return writer != null || !pins.isEmpty();
+  }
+
+  List<LogPosition> listLogPositions() {
+    return pins.listPositions();
   }
 
   void requestCommit() {
+    boolean wasRequested = isCommitRequested;
     isCommitRequested = true;
     if (phase == Phase.READY) {
-      phase = Phase.SCHEDULED;
-      loop.execute(this::startCommit);
+      scheduleCommit();
+    } else if (log != null && !wasRequested) {
+      log.requestDelta(this);
     }
   }
 
   /** Applies {@code call} if a root is loaded. */
   void applyCall(Call call) {
-    if (writer != null) {
+    if (writer != null && phase == Phase.WRITING) {
       writer.raisePriority(call.getPriority());
     }
     if (root != null) {
@@ -133,19 +179,20 @@ final class CommitLoop {
     return phase == Phase.READY;
   }
 
-  boolean isWriting() {
-    return phase == Phase.WRITING;
-  }
-
   long getWritingBytes() {
-    return isWriting() ? writingBytes : 0;
+    return unconfirmedCommits.isEmpty() ? 0 : writingBytes;
   }
 
   private void becomeReady() {
     phase = Phase.READY;
-    if (isCommitRequested) {
-      requestCommit();
+    if (isCommitRequested || !pins.isEmpty()) {
+      scheduleCommit();
     }
+  }
+
+  private void scheduleCommit() {
+    phase = Phase.SCHEDULED;
+    loop.execute(this::startCommit);
   }
 
   private void startCommit() {
@@ -163,19 +210,42 @@ final class CommitLoop {
   }
 
   private void writeVersion(Root current) {
+    // The first CAS after a load may meet another owner, which would fence the log.
+    CommitLog nextLog =
+        isCommitRequested && current.isConfirmed() && !isRetiring ? logs.findOpenLog(id) : null;
+    Root.Commit commit = buildCommit(current);
+    if (commit != null) {
+      // Shared roots are few, and a renewal that arrives during a write must wait for it.
+      Priority priority =
+          id.isSingleKey()
+              ? OpenCalls.getHighestPriority(commit.waiters().calls)
+              : Priority.RENEWAL;
+      writingBytes = startWrite(current, commit, nextLog, priority);
+      current.getCompactor().onCommit(writingBytes);
+    }
+  }
+
+  /** Returns null if an exception in a nested task has discarded the root. */
+  private Root.@Nullable Commit buildCommit(Root current) {
     Root.Commit commit = current.buildCommit();
-    // An exception in a nested task has discarded the content that this version was built from.
     if (current.getScope().isClosed()) {
-      return;
+      return null;
     }
     isCommitRequested = false;
     openCalls.recordCommitStart();
     unconfirmedCommits.add(commit);
-    ByteString body = current.encodeVersion(commit);
-    writingBytes = body.size();
+    stalls.recordCommitStart(commit.startMillis());
+    return commit;
+  }
 
-    long startMillis = loop.getMonotonicMillis();
-    stalls.recordCommitStart(startMillis);
+  /** Starts a CAS of a version that names {@code namedLog}, if any, and returns its size. */
+  @CanIgnoreReturnValue
+  private int startWrite(
+      Root current, Root.Commit commit, @Nullable CommitLog namedLog, Priority priority) {
+    Pin pin = namedLog == null ? null : pins.addPin(namedLog, this);
+    ByteString body = current.encodeVersion(commit, pin == null ? null : pin.getPosition());
+    checkpointFlushCount = NO_CHECKPOINT;
+    hasDeltaAfterCheckpoint = false;
     writer =
         new RootWriter(
             id,
@@ -185,24 +255,21 @@ final class CommitLoop {
             stalls::recordFailedRequest,
             result -> {
               writer = null;
-              current.getScope().runTask(() -> handleWriteResult(result, commit, startMillis));
+              current.getScope().runTask(() -> handleWriteResult(result, commit, pin));
               listener.onWriteEnded();
             });
-    // Shared roots are few, and a renewal that arrives during a write must wait for it.
-    writer.start(
-        precondition,
-        baseWriteMillis,
-        id.isSingleKey() ? OpenCalls.getHighestPriority(commit.waiters().calls) : Priority.RENEWAL);
-    current.getCompactor().onCommit(writingBytes);
+    writer.start(precondition, baseWriteMillis, priority);
+    return body.size();
   }
 
-  private void handleWriteResult(RootWriter.Result result, Root.Commit commit, long startMillis) {
+  private void handleWriteResult(RootWriter.Result result, Root.Commit commit, @Nullable Pin pin) {
     switch (result) {
       case Committed(String tag) -> {
         precondition = new IfMatch(tag);
-        baseWriteMillis = OptionalLong.of(startMillis);
+        baseWriteMillis = OptionalLong.of(commit.startMillis());
+        pins.recordStored(pin);
         listener.onStored(commit.getSequence());
-        onCommitted(commit.getSequence(), startMillis);
+        onCommitted(commit, pin == null ? null : pin.getLog());
       }
       case Predicted(String tag) -> onPredicted(tag);
       case Lost() -> listener.onLost();
@@ -210,11 +277,15 @@ final class CommitLoop {
     }
   }
 
-  private void onCommitted(long sequence, long startMillis) {
+  private void onCommitted(Root.Commit commit, @Nullable CommitLog namedLog) {
     Root current = requireNonNull(root);
-    long writeMillis = loop.getMonotonicMillis() - startMillis;
-    String expectedReleaseKey = confirmCommits(current, sequence, startMillis);
-    if (current.getScope().isClosed()) {
+    long writeMillis = loop.getMonotonicMillis() - commit.startMillis();
+    String expectedReleaseKey = confirmCommits(current, commit.getSequence());
+    if (current.getScope().isClosed() || phase == Phase.LOGGING) {
+      return;
+    }
+    if (namedLog != null && !namedLog.isClosed() && !isRetiring) {
+      enterLog(namedLog);
       return;
     }
     phase = Phase.DELAYED;
@@ -224,34 +295,142 @@ final class CommitLoop {
   }
 
   /**
-   * Releases what waits for the versions up to {@code sequence}, which a write that began at {@code
-   * startMillis} has proved. Returns the last key of their {@link Root#expectRelease} calls.
+   * Releases what waits for the versions up to {@code sequence}, which a write has proved. Returns
+   * the last key of their {@link Root#expectRelease} calls.
    */
-  private @Nullable String confirmCommits(Root current, long sequence, long startMillis) {
-    storage.counters().incrementCounter(Counter.COMMITS);
-    stalls.recordCommit(startMillis, loop.getMonotonicMillis());
-    String expectedReleaseKey = null;
-    while (!current.getScope().isClosed()
-        && !unconfirmedCommits.isEmpty()
+  @CanIgnoreReturnValue
+  private @Nullable String confirmCommits(Root current, long sequence) {
+    List<Root.Commit> commits = new ArrayList<>(1);
+    while (!unconfirmedCommits.isEmpty()
         && unconfirmedCommits.getFirst().getSequence() <= sequence) {
-      Root.Commit commit = unconfirmedCommits.removeFirst();
+      commits.add(unconfirmedCommits.removeFirst());
+    }
+    // A checkpoint and its delta prove the same version.
+    if (commits.isEmpty()) {
+      return null;
+    }
+    recordCommit(commits.getLast());
+    current.markConfirmed(commits.getLast());
+    String expectedReleaseKey = null;
+    for (Root.Commit commit : commits) {
       CommitWaiters waiters = commit.waiters();
-      current.markConfirmed(commit);
       if (!waiters.calls.isEmpty()) {
         listener.onCallsConfirmed();
       }
       if (waiters.expectedReleaseKey != null) {
         expectedReleaseKey = waiters.expectedReleaseKey;
       }
-      waiters.calls.forEach(openCalls::confirmCall);
+      if (!current.getScope().isClosed()) {
+        waiters.calls.forEach(openCalls::confirmCall);
+      }
       waiters.actions.forEach(current.getScope()::runTask);
     }
     return expectedReleaseKey;
   }
 
+  private void recordCommit(Root.Commit commit) {
+    long nowMillis = loop.getMonotonicMillis();
+    storage.counters().incrementCounter(Counter.COMMITS);
+    logs.recordCommit(id, nowMillis - commit.startMillis());
+    stalls.recordCommit(commit.startMillis(), nowMillis);
+    if (!unconfirmedCommits.isEmpty()) {
+      stalls.recordCommitStart(unconfirmedCommits.getFirst().startMillis());
+    }
+  }
+
   private void onPredicted(String tag) {
     precondition = new IfMatch(tag);
+    // The next checkpoint proves the tag. Another owner would have fenced the log.
+    if (phase == Phase.LOGGING) {
+      return;
+    }
     isCommitRequested = true;
     becomeReady();
+  }
+
+  private void enterLog(CommitLog namedLog) {
+    phase = Phase.LOGGING;
+    log = namedLog;
+    if (isCommitRequested) {
+      namedLog.requestDelta(this);
+    }
+  }
+
+  /** Continues by CAS. The first one also confirms the deltas that are in flight. */
+  private void leaveLog() {
+    if (phase != Phase.LOGGING) {
+      return;
+    }
+    log = null;
+    if (writer != null) {
+      phase = Phase.WRITING;
+    } else {
+      becomeReady();
+    }
+  }
+
+  @Override
+  public @Nullable RootDelta buildDelta(CommitLog requester) {
+    if (!requester.equals(log)) {
+      return null;
+    }
+    Root current = requireNonNull(root);
+    List<RootDelta> deltas = new ArrayList<>(1);
+    current.getScope().runTask(() -> addDelta(current, requester, deltas));
+    return current.getScope().isClosed() || deltas.isEmpty() ? null : deltas.getFirst();
+  }
+
+  private void addDelta(Root current, CommitLog target, List<RootDelta> deltas) {
+    if (current.getTable().getInlineBytes() > MAX_INLINE_BYTES) {
+      leaveLog();
+      return;
+    }
+    Root.Commit commit = buildCommit(current);
+    if (commit == null) {
+      return;
+    }
+    deltas.add(current.buildDelta(commit));
+    writingBytes = deltas.getFirst().getSerializedSize();
+    hasDeltaAfterCheckpoint = true;
+    if (current.getCompactor().getEndedFlushCount() >= checkpointFlushCount) {
+      startWrite(current, commit, target, Priority.URGENT);
+    }
+    current.getCompactor().onDelta();
+  }
+
+  @Override
+  public void onAcknowledged(CommitLog source, long sequence) {
+    if (source.equals(log)) {
+      Root current = requireNonNull(root);
+      current.getScope().runTask(() -> confirmCommits(current, sequence));
+    }
+  }
+
+  @Override
+  public boolean tryStartCheckpoint() {
+    if (phase != Phase.LOGGING || writer != null || checkpointFlushCount != NO_CHECKPOINT) {
+      return false;
+    }
+    Root current = requireNonNull(root);
+    if (hasDeltaAfterCheckpoint || isCommitRequested) {
+      current.getScope().runTask(() -> prepareCheckpoint(current.getCompactor()));
+    } else {
+      leaveLog();
+    }
+    return true;
+  }
+
+  /** The checkpoint is the first version after the flush, when the root object is smallest. */
+  private void prepareCheckpoint(Compactor compactor) {
+    compactor.prepareCheckpoint();
+    checkpointFlushCount = compactor.getEndedFlushCount() + (compactor.isFlushing() ? 1 : 0);
+    requestCommit();
+  }
+
+  @Override
+  public void onLogClosed(CommitLog closed) {
+    if (closed.equals(log)) {
+      leaveLog();
+    }
   }
 }

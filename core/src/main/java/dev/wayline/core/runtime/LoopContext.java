@@ -1,5 +1,6 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.commitlog.CommitLogs;
 import dev.wayline.core.expiry.ServiceClock;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Format;
@@ -15,4 +16,5 @@ record LoopContext(
     EvictedDeadlines evictedDeadlines,
     BlockCache blockCache,
     CleanupRateLimiter cleanupLimiter,
-    CommitPacer pacer) {}
+    CommitPacer pacer,
+    CommitLogs logs) {}

@@ -15,8 +15,10 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Compactor;
@@ -28,6 +30,7 @@ import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.RootContent;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.Table;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,8 @@ public final class Root implements RootView, Effects.Host {
 
     void onCompacted();
 
+    List<LogPosition> listLogPositions();
+
     /** Discards the root, and loads it again once the server has {@code neededBytes} for it. */
     void awaitMemory(long neededBytes);
 
@@ -84,7 +89,7 @@ public final class Root implements RootView, Effects.Host {
   }
 
   /** A version, without its content, and what waits for it. */
-  record Commit(RootVersion header, long changeCount, CommitWaiters waiters) {
+  record Commit(RootVersion header, long changeCount, long startMillis, CommitWaiters waiters) {
     long getSequence() {
       return header.getSequence();
     }
@@ -205,6 +210,11 @@ public final class Root implements RootView, Effects.Host {
       deliveryNonce = getLoop().getRandom().nextLong();
     }
     return deliveryNonce;
+  }
+
+  /** Returns the positions from which the stored root may need the entries of logs. */
+  public List<LogPosition> listLogPositions() {
+    return writer.listLogPositions();
   }
 
   /** Returns whether a CAS has succeeded since the load. */
@@ -380,14 +390,25 @@ public final class Root implements RootView, Effects.Host {
     committedChangeCount = getTable().getChangeCount();
     next.unreferenced()
         .forEach(object -> waiters.actions.add(() -> getStager().deleteObject(object)));
-    Commit commit = new Commit(next.version().build(), committedChangeCount, waiters);
+    Commit commit =
+        new Commit(
+            next.version().build(), committedChangeCount, getLoop().getMonotonicMillis(), waiters);
     waiters = new CommitWaiters();
     return commit;
   }
 
   /** Returns the root object of {@code commit}, which must have been built in this task. */
-  ByteString encodeVersion(Commit commit) {
-    return RootCodec.encodeRoot(content.addContent(commit.header().toBuilder()));
+  ByteString encodeVersion(Commit commit, @Nullable LogPosition logPosition) {
+    RootVersion.Builder version = commit.header().toBuilder();
+    if (logPosition != null) {
+      version.setLogPosition(logPosition);
+    }
+    return RootCodec.encodeRoot(content.addContent(version));
+  }
+
+  /** As {@link #encodeVersion}, with only the changes since the previous version. */
+  RootDelta buildDelta(Commit commit) {
+    return content.buildDelta(commit.header().toBuilder());
   }
 
   void markConfirmed(Commit commit) {

@@ -13,7 +13,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
-import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.proto.LogPosition;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -106,6 +106,11 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   @Override
   public void reopenCall(Call call) {
     openCalls.reopenCall(call);
+  }
+
+  @Override
+  public List<LogPosition> listLogPositions() {
+    return commits.listLogPositions();
   }
 
   OpenCalls getOpenCalls() {
@@ -228,10 +233,14 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
         FailureCode.OVERLOADED, "needs a root that does not fit in its owner's memory now");
   }
 
-  /** Gives the root up. A write in flight may finish first, so that its calls get true replies. */
+  /**
+   * Gives the root up. A write in flight may finish first, so that its calls get true replies, and
+   * the root may leave its log, so that the next owner need not fence that.
+   */
   void retireRoot() {
     eviction.cancel();
-    if (commits.isWriting()) {
+    commits.retire();
+    if (commits.isFinishing()) {
       retirementTimer = loop.schedule(RETIRE_TIMEOUT_MILLIS, this::close);
     } else {
       close();
@@ -244,6 +253,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
         new RootLoader(
             id,
             storage,
+            context.logs(),
             machines,
             version -> new Root(id, context, this, stalls, version),
             stalls::recordFailedRequest,
@@ -255,11 +265,11 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
         context.knownVersions().getCommittedSequence(id), knownSequence, minSequence, priority);
   }
 
-  private void onLoaded(Root loaded, Precondition precondition) {
+  private void onLoaded(Root loaded, RootLoader.StoredVersion stored) {
     root = loaded;
     load = Cancellable.NONE;
     isLoadingForDeadline = false;
-    recordSequence(loaded.getTerm() - 1);
+    recordSequence(stored.sequence());
     loaded.start(discardedRoot, machines::createMachine);
     // An exception in a nested task has discarded the root.
     if (loaded.getScope().isClosed()) {
@@ -275,7 +285,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     boolean hasDeadlines = !loaded.getTable().getExpiries().isEmpty();
     stalls.recordLoad(hasDeadlines, loop.getMonotonicMillis());
     phase = Phase.LOADED;
-    commits.start(loaded, precondition);
+    commits.start(loaded, stored.precondition());
     openCalls.copyCalls().forEach(loaded::applyCall);
   }
 
@@ -328,7 +338,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
 
   @Override
   public void onWriteEnded() {
-    if (retirementTimer != null && phase != Phase.CLOSED) {
+    if (retirementTimer != null && phase != Phase.CLOSED && !commits.isFinishing()) {
       close();
     }
   }

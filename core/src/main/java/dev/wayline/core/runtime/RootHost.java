@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.admission.CommandType;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.commitlog.CommitLogs;
 import dev.wayline.core.expiry.GracePeriods;
 import dev.wayline.core.expiry.Outage;
 import dev.wayline.core.expiry.ServiceClock;
@@ -71,6 +72,7 @@ public final class RootHost {
     this.machines = machines;
     this.rerouter = rerouter;
     long cacheBytes = storage.cacheBytes();
+    CommitPacer pacer = new CommitPacer(storage.loop());
     this.context =
         new LoopContext(
             storage,
@@ -83,7 +85,8 @@ public final class RootHost {
                 (id, evictionMillis) -> addCache(id).startForDeadline(evictionMillis)),
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
-            new CommitPacer(storage.loop()));
+            pacer,
+            new CommitLogs(storage, pacer::computeIntervalMillis));
   }
 
   public void submitCall(Call call) {

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.commitlog.CommitLogs;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
@@ -32,8 +33,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads some version of a root, with its resident rows and request records. While those parts are
- * in transit it reads the root again, and changes to any newer version.
+ * Reads some version of a root, with its log, resident rows and request records. While those parts
+ * are in transit it reads the root again, and changes to any newer version.
  */
 final class RootLoader implements Cancellable {
   /** After this many reads of a version that lost a CAS, another CAS checks that it is stale. */
@@ -49,27 +50,35 @@ final class RootLoader implements Cancellable {
 
   private final RootId id;
   private final Storage storage;
+  private final CommitLogs logs;
   private final MachineFactory machines;
   private final Function<RootVersion, Root> rootFactory;
   private final Runnable onFailedRequest;
-  private final BiConsumer<Root, Precondition> onLoaded;
+  private final BiConsumer<Root, StoredVersion> onLoaded;
   private final Consumer<Failure> onFailure;
   private Cancellable rootRead = Cancellable.NONE;
+  private Cancellable logReplay = Cancellable.NONE;
   private @Nullable Root loadingRoot;
+  private long loadingSequence = -1;
   private int versionReadCount;
   private int damagedReadCount;
   private boolean isFinished;
 
+  /** The root object from which a load started. Its log may have had later versions. */
+  record StoredVersion(long sequence, Precondition precondition) {}
+
   RootLoader(
       RootId id,
       Storage storage,
+      CommitLogs logs,
       MachineFactory machines,
       Function<RootVersion, Root> rootFactory,
       Runnable onFailedRequest,
-      BiConsumer<Root, Precondition> onLoaded,
+      BiConsumer<Root, StoredVersion> onLoaded,
       Consumer<Failure> onFailure) {
     this.id = id;
     this.storage = storage;
+    this.logs = logs;
     this.machines = machines;
     this.rootFactory = rootFactory;
     this.onFailedRequest = onFailedRequest;
@@ -115,8 +124,8 @@ final class RootLoader implements Cancellable {
                     storage.counters().incrementCounter(Counter.STALE_READS);
                     return false;
                   }
-                  if (loadingRoot == null || version.getSequence() >= loadingRoot.getTerm()) {
-                    loadParts(version, getPrecondition(result));
+                  if (version.getSequence() > loadingSequence) {
+                    loadVersion(version, getPrecondition(result));
                   }
                   // A stale version would cost a lost CAS, or seconds if its parts are deleted.
                   if (!isFinished && ++versionReadCount < MAX_VERSION_READ_COUNT) {
@@ -192,7 +201,7 @@ final class RootLoader implements Cancellable {
     }
   }
 
-  private void loadParts(RootVersion version, Precondition precondition) {
+  private void loadVersion(RootVersion version, Precondition precondition) {
     int level = version.getFeatureLevel();
     if (!storage.featureLevel().tryActivate(level)) {
       failLoad(
@@ -201,13 +210,29 @@ final class RootLoader implements Cancellable {
       return;
     }
     discardRoot();
+    loadingSequence = version.getSequence();
+    StoredVersion stored = new StoredVersion(loadingSequence, precondition);
+    if (version.hasLogPosition()) {
+      logReplay =
+          logs.replayLog(
+              id,
+              version,
+              replayed -> loadParts(replayed, stored),
+              this::failLoad,
+              onFailedRequest);
+    } else {
+      loadParts(version, stored);
+    }
+  }
+
+  private void loadParts(RootVersion version, StoredVersion stored) {
     Root root = rootFactory.apply(version);
     loadingRoot = root;
     Runnable finishLoad =
         () -> {
           loadingRoot = null;
           cancel();
-          onLoaded.accept(root, precondition);
+          onLoaded.accept(root, stored);
         };
     TaskScope scope = root.getScope();
     Runnable onHalfLoaded = Join.afterTwoCalls(() -> scope.runTask(finishLoad));
@@ -222,6 +247,7 @@ final class RootLoader implements Cancellable {
   }
 
   private void discardRoot() {
+    logReplay.cancel();
     if (loadingRoot != null) {
       loadingRoot.close();
     }

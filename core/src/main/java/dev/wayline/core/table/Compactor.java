@@ -53,6 +53,7 @@ public final class Compactor {
   private @Nullable Runnable flushListener;
   private int commitCount;
   private long committedBytes;
+  private long endedFlushCount;
   private int mergeCount;
   private boolean isFlushing;
   private boolean isEvacuating;
@@ -92,6 +93,30 @@ public final class Compactor {
     } else if (commitCount >= MIN_COMMITS_PER_FLUSH || content.getId().isSingleKey()) {
       flushIfMemoryIsShort();
     }
+  }
+
+  /** Follows a commit through a log, which has rewritten nothing. */
+  public void onDelta() {
+    if (!isFlushing && ++commitCount >= MIN_COMMITS_PER_FLUSH) {
+      flushIfMemoryIsShort();
+    }
+  }
+
+  /** Starts a flush if that makes the next checkpoint much smaller. */
+  public void prepareCheckpoint() {
+    if (table.getInlineBytes() + content.getRecords().countTailBytes() >= flushBytes) {
+      evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
+      startFlush();
+    }
+  }
+
+  /** Changes whenever a flush ends. */
+  public long getEndedFlushCount() {
+    return endedFlushCount;
+  }
+
+  public boolean isFlushing() {
+    return isFlushing;
   }
 
   /**
@@ -152,6 +177,7 @@ public final class Compactor {
         .start(
             () -> {
               isFlushing = false;
+              endedFlushCount++;
               startMerges();
               if (flushListener != null) {
                 scope.executeTask(flushListener);

@@ -48,6 +48,9 @@ final class RecordPeriod {
   private int logBytes;
   private int recordCount;
 
+  /** The length of the log in the last version. */
+  private int versionBytes;
+
   /** Open addressing. A cell is 8 hash bits, which spare most log reads, and the offset plus 1. */
   private int[] index = new int[8];
 
@@ -158,15 +161,26 @@ final class RecordPeriod {
     return UnsafeByteOperations.unsafeWrap(log, offset, logBytes - offset);
   }
 
+  /** Returns the period for the next version. */
   RecordLog toStored() {
+    versionBytes = logBytes;
+    return createHeader().addAllParts(parts).setTail(getBytesAfter(parts.size())).build();
+  }
+
+  /** Returns the period without its parts, and with only the records since the last version. */
+  RecordLog takeAppended() {
+    ByteString appended =
+        UnsafeByteOperations.unsafeWrap(log, versionBytes, logBytes - versionBytes);
+    versionBytes = logBytes;
+    return createHeader().setTail(appended).build();
+  }
+
+  private RecordLog.Builder createHeader() {
     return RecordLog.newBuilder()
         .setFirstClockMs(firstClockMillis)
         .setLastClockMs(lastClockMillis)
         .setMaxRequestTimeMs(maxRequestTimeMillis)
-        .setHasPublicFingerprints(hasPublicFingerprints)
-        .addAllParts(parts)
-        .setTail(getBytesAfter(parts.size()))
-        .build();
+        .setHasPublicFingerprints(hasPublicFingerprints);
   }
 
   /** Returns the first cell from {@code startCell} with the ID of {@code request}, or -1. */

@@ -33,6 +33,9 @@ public final class RequestRecords {
   private final MemoryAccount memory;
   private long horizonMillis;
 
+  /** Whether the periods or their parts have changed since the last version. */
+  private boolean hasNewStructure;
+
   /** The end of a period's log, after its first {@code keptPartCount} stored parts. */
   record Suffix(RecordPeriod period, int keptPartCount, ByteString data) {}
 
@@ -110,6 +113,7 @@ public final class RequestRecords {
   void removeExpired(long clockMillis) {
     while (hasExpired(clockMillis)) {
       RecordPeriod expired = periods.removeFirst();
+      hasNewStructure = true;
       raiseHorizon(expired.getMaxRequestTimeMillis());
       expired.parts.forEach(space::removeRecordPart);
       memory.addRecordBytes(-expired.getMemoryBytes());
@@ -130,6 +134,19 @@ public final class RequestRecords {
   void addToVersion(RootVersion.Builder version) {
     version.setRequestHorizonMs(horizonMillis);
     periods.forEach(period -> version.addRecordLogs(period.toStored()));
+    hasNewStructure = false;
+  }
+
+  boolean hasNewStructure() {
+    return hasNewStructure;
+  }
+
+  /** As {@link #addToVersion}, with only the new records. The structure must be unchanged. */
+  void addAppendedToVersion(RootVersion.Builder version) {
+    version.setRequestHorizonMs(horizonMillis);
+    if (!periods.isEmpty()) {
+      version.addRecordLogs(periods.getLast().takeAppended());
+    }
   }
 
   long countTailBytes() {
@@ -166,6 +183,7 @@ public final class RequestRecords {
         space.removeRecordPart(parts.removeLast());
       }
       parts.add(location);
+      hasNewStructure = true;
       space.addRecordPart(location);
     }
   }
@@ -191,6 +209,7 @@ public final class RequestRecords {
 
   private void addPeriod(RecordPeriod period) {
     periods.add(period);
+    hasNewStructure = true;
     memory.addRecordBytes(period.getMemoryBytes());
   }
 

@@ -9,6 +9,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootVersion;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,10 +103,36 @@ public final class RootContent {
     return new NextVersion(version, unreferenced);
   }
 
-  /** Completes the {@code version} that {@link #buildNextVersion} has just returned. */
+  /**
+   * Completes the {@code version} that {@link #buildNextVersion} has just returned. If that names a
+   * log, deltas may follow it.
+   */
   public RootVersion.Builder addContent(RootVersion.Builder version) {
+    table.resident.setRecordingChanges(version.hasLogPosition());
+    table.paged.setRecordingChanges(version.hasLogPosition());
     records.addToVersion(version);
     return version.setResident(table.resident.toStored()).setPaged(table.paged.toStored());
+  }
+
+  /**
+   * As {@link #addContent}, with only the changes since the last version; see {@link RootReplay}.
+   */
+  public RootDelta buildDelta(RootVersion.Builder version) {
+    boolean hasStructure =
+        table.resident.hasNewLayers() || table.paged.hasNewLayers() || records.hasNewStructure();
+    if (hasStructure) {
+      records.addToVersion(version);
+    } else {
+      records.addAppendedToVersion(version);
+    }
+    return RootDelta.newBuilder()
+        .setShardIndex(id.index())
+        .setHasStructure(hasStructure)
+        .addAllRemovedResidentKeys(
+            table.resident.takeChanges(version.getResidentBuilder(), hasStructure))
+        .addAllRemovedPagedKeys(table.paged.takeChanges(version.getPagedBuilder(), hasStructure))
+        .setVersion(version)
+        .build();
   }
 
   public void close() {

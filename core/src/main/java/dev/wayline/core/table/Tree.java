@@ -1,6 +1,10 @@
 package dev.wayline.core.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
@@ -36,11 +40,26 @@ final class Tree {
   private final int rowOverheadBytes;
   private long inlineBytes;
 
+  /** Null unless the root commits through a log. */
+  private @Nullable Changes changes;
+
+  /** What has happened since the last version. */
+  private static final class Changes {
+    final List<InlineRow> rows = new ArrayList<>();
+    final List<ByteString> removedKeys = new ArrayList<>();
+    boolean hasNewLayers;
+  }
+
   private static final class InlineRow {
     Row row;
 
     /** Whether a removal needs a tombstone. */
     boolean mayBeInLayer;
+
+    boolean isChanged;
+
+    /** Whether the last version lacks the row, so that a delta need not remove it. */
+    boolean isNew;
 
     InlineRow(Row row, boolean mayBeInLayer) {
       this.row = row;
@@ -63,11 +82,47 @@ final class Tree {
     return stored.build();
   }
 
+  /** Starts or stops recording changes. The present content must be that of the last version. */
+  void setRecordingChanges(boolean isRecording) {
+    if (changes != null) {
+      changes.rows.forEach(Tree::markUnchanged);
+    }
+    changes = isRecording ? new Changes() : null;
+  }
+
+  boolean hasNewLayers() {
+    return requireNonNull(changes).hasNewLayers;
+  }
+
+  /**
+   * Moves the recorded changes to {@code stored}, and returns the keys that are no longer inline.
+   */
+  List<ByteString> takeChanges(StoredTree.Builder stored, boolean includesLayers) {
+    Changes taken = requireNonNull(changes);
+    if (includesLayers) {
+      layers.forEach(layer -> stored.addLayers(layer.stored));
+    }
+    for (InlineRow inline : taken.rows) {
+      if (inline.isChanged) {
+        stored.addRows(inline.row.getEncoded());
+        markUnchanged(inline);
+      }
+    }
+    changes = new Changes();
+    return taken.removedKeys;
+  }
+
+  private static void markUnchanged(InlineRow inline) {
+    inline.isChanged = false;
+    inline.isNew = false;
+  }
+
   /** Stores a row or a tombstone. {@code isReplacement} says whether its key had an entry. */
   void putRow(Row row, boolean isReplacement) {
     InlineRow inline = inlineRows.get(row.getKey());
     if (inline == null) {
       inline = new InlineRow(row, isReplacement);
+      inline.isNew = changes != null;
       inlineRows.put(row.getKey(), inline);
       if (sortedRows != null) {
         sortedRows.put(row.getKey(), inline);
@@ -77,6 +132,10 @@ final class Tree {
       inline.row = row;
     }
     countInline(row, 1);
+    if (changes != null && !inline.isChanged) {
+      inline.isChanged = true;
+      changes.rows.add(inline);
+    }
     if (!inline.mayBeInLayer && row.isTombstone()) {
       removeInline(row);
     }
@@ -145,7 +204,11 @@ final class Tree {
   }
 
   void removeInline(Row row) {
-    inlineRows.remove(row.getKey());
+    InlineRow removed = requireNonNull(inlineRows.remove(row.getKey()));
+    if (changes != null && !removed.isNew) {
+      changes.removedKeys.add(UnsafeByteOperations.unsafeWrap(row.getKey().bytes));
+    }
+    removed.isChanged = false;
     if (sortedRows != null) {
       sortedRows.remove(row.getKey());
     }
@@ -196,6 +259,9 @@ final class Tree {
   void replaceLayers(List<Layer> replaced, StoredLayer merged) {
     int start = replaced.isEmpty() ? layers.size() : layers.indexOf(replaced.getFirst());
     layers.subList(start, start + replaced.size()).clear();
+    if (changes != null) {
+      changes.hasNewLayers = true;
+    }
     if (merged.getSegmentsCount() > 0) {
       layers.add(start, new Layer(merged));
     }

@@ -7,6 +7,7 @@ import dev.wayline.core.expiry.ServerStalls;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Loop;
@@ -62,7 +63,17 @@ public final class ScriptedStore implements ObjectStore, Loop {
   public Storage createStorage(int flushBytes, CoreLimits limits) {
     NodeConfig config =
         new NodeConfig(
-            "server:1", List.of(), Layout.PACKED, 1, true, 0, 600_000, flushBytes, 1 << 20, limits);
+            "server:1",
+            List.of(),
+            Layout.PACKED,
+            1,
+            true,
+            0,
+            600_000,
+            flushBytes,
+            1 << 20,
+            limits,
+            CommitLogMode.ALWAYS);
     return Storage.create(
         this,
         this,

@@ -18,6 +18,8 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.LogEntry;
+import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
@@ -75,6 +77,36 @@ class RootContentTest {
     assertContentIsExpected();
     assertThat(storage.counters().getTotal(keyCount < 1000 ? Counter.FLUSHES : Counter.MERGES))
         .isGreaterThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40, 1000})
+  void replayedDeltasEqualTheNextCheckpoint(int keyCount) {
+    Random random = new Random(keyCount);
+    loadVersion(RootVersion.getDefaultInstance());
+    RootVersion checkpoint = buildCheckpoint(content.buildNextVersion(0).version());
+    RootReplay replay = new RootReplay(RootId.CATALOG, checkpoint);
+    for (int round = 0; round < 1500; round++) {
+      for (int change = random.nextInt(6); change > 0; change--) {
+        changeRow(random, RowKind.KEY.toKey().withInt(random.nextInt(keyCount)));
+      }
+      if (random.nextInt(10) == 0) {
+        compactor.prepareCheckpoint();
+      }
+      store.runForMillis(random.nextInt(200));
+      // The jump drops the request records.
+      long clockMillis = round % 400 == 399 ? 2 * RequestRecords.RETENTION_MILLIS : 0;
+      RootVersion header = content.buildNextVersion(clockMillis).version().build();
+      replay.applyEntry(
+          LogEntry.newBuilder().addDeltas(content.buildDelta(header.toBuilder())).build());
+      if (random.nextInt(20) == 0) {
+        checkpoint = buildCheckpoint(header.toBuilder());
+        RootReplay next = new RootReplay(RootId.CATALOG, checkpoint);
+        assertThat(sortRows(replay.buildVersion())).isEqualTo(sortRows(next.buildVersion()));
+        replay = next;
+      }
+    }
+    assertThat(storage.counters().getTotal(Counter.FLUSHES)).isGreaterThan(10);
   }
 
   @Test
@@ -290,6 +322,22 @@ class RootContentTest {
     RootVersion version = content.addContent(next.version()).build();
     compactor.onCommit(version.getSerializedSize());
     return version;
+  }
+
+  private RootVersion buildCheckpoint(RootVersion.Builder header) {
+    return content.addContent(header.setLogPosition(LogPosition.getDefaultInstance())).build();
+  }
+
+  private static RootVersion sortRows(RootVersion version) {
+    RootVersion.Builder sorted = version.toBuilder();
+    for (var tree : List.of(sorted.getResidentBuilder(), sorted.getPagedBuilder())) {
+      List<ByteString> rows =
+          tree.getRowsList().stream()
+              .sorted(ByteString.unsignedLexicographicalComparator())
+              .toList();
+      tree.clearRows().addAllRows(rows);
+    }
+    return sorted.build();
   }
 
   private void loadVersion(RootVersion version) {

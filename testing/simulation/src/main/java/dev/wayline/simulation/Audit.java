@@ -161,13 +161,20 @@ final class Audit {
   }
 
   void awaitCleanup() {
-    long deadlineMillis =
-        scheduler.getMillis()
-            + PROGRESS_TIMEOUT_MILLIS
+    long timeoutMillis =
+        PROGRESS_TIMEOUT_MILLIS
             + (long) MAX_CLEANUP_INTERVAL_COUNT * cluster.getScenario().cleanupIntervalMillis();
+    long deadlineMillis = scheduler.getMillis() + timeoutMillis;
     BucketInvariants bucket = cluster.getBucket();
     for (var orphans = bucket.findOrphans(); !orphans.isEmpty(); orphans = bucket.findOrphans()) {
       verify(scheduler.getMillis() < deadlineMillis, "Orphans remain after cleanup: %s", orphans);
+      scheduler.runForMillis(2_000);
+    }
+    // Background commits keep adding entries, which are deleted seconds later.
+    Set<String> entries = bucket.findLogOrphans();
+    deadlineMillis = scheduler.getMillis() + timeoutMillis;
+    for (; !entries.isEmpty(); entries.retainAll(bucket.findLogOrphans())) {
+      verify(scheduler.getMillis() < deadlineMillis, "Orphans remain after cleanup: %s", entries);
       scheduler.runForMillis(2_000);
     }
   }

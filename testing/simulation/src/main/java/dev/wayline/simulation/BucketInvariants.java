@@ -41,6 +41,7 @@ final class BucketInvariants implements Persistence {
   private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
   private final Map<Payload, List<Row>> decodedSegments = new HashMap<>();
   private final Map<String, Integer> featureLevelsByRoot = new HashMap<>();
+  private final StoredLogs logs = new StoredLogs();
   private boolean isDisabled;
 
   private record NamedBody(String name, Body content) implements Body {
@@ -82,6 +83,8 @@ final class BucketInvariants implements Persistence {
     RootId root = ObjectNames.parseRootName(name);
     if (root != null) {
       verifyRoot(root, name, bytes);
+    } else if (ObjectNames.parseLogEntryName(name) != null) {
+      logs.addEntry(name, bytes, this::verifyVersion);
     } else if (ObjectNames.parseDataName(name) != null) {
       ByteString previous = immutableObjects.put(name, bytes);
       verify(previous == null || previous.equals(bytes), "Immutable object %s changed", name);
@@ -98,7 +101,9 @@ final class BucketInvariants implements Persistence {
     scheduler.traceEvent("store", "deletes", name);
     scheduler.incrementCounter("object deleted");
     verify(
-        immutableObjects.remove(name) != null || name.startsWith(PROCESS_PREFIX),
+        immutableObjects.remove(name) != null
+            || name.startsWith(PROCESS_PREFIX)
+            || logs.tryDeleteEntry(name),
         "Mutable object %s was deleted",
         name);
     referencesByRoot.forEach(
@@ -119,6 +124,16 @@ final class BucketInvariants implements Persistence {
     Set<String> orphans = new TreeSet<>(immutableObjects.keySet());
     referencesByRoot.values().forEach(orphans::removeAll);
     return orphans;
+  }
+
+  /** Returns the log entries that no root needs. */
+  Set<String> findLogOrphans() {
+    return new TreeSet<>(logs.findOrphans());
+  }
+
+  /** Forgets the logs, which {@link #recordPut} must then receive again. */
+  void clearLogs() {
+    logs.clear();
   }
 
   /** After a rollback, the next commit of each root follows its restored version. */
@@ -165,7 +180,16 @@ final class BucketInvariants implements Persistence {
 
   private void verifyRoot(RootId root, String name, ByteString body) {
     try {
-      RootVersion version = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
+      RootVersion stored = Envelope.decodeObject(body, Envelope.Kind.ROOT, RootVersion.parser());
+      verifyVersion(root, logs.putRoot(root, stored));
+    } catch (CorruptObjectException e) {
+      throw new VerifyException("Root " + name + " is unreadable", e);
+    }
+  }
+
+  private void verifyVersion(RootId root, RootVersion version) {
+    String name = ObjectNames.getRootName(root);
+    try {
       List<Row> rows =
           ObjectInspector.listRows(root, version, immutableObjects::get, decodedSegments);
       Set<String> references = ObjectInspector.listReferences(root, version, rows);

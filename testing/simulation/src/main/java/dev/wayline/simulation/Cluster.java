@@ -8,6 +8,7 @@ import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
@@ -73,6 +74,7 @@ final class Cluster {
   private long rollbackMarkerWriteCount;
   private ToLongFunction<String> writeDelayMillis = _ -> 0;
   private boolean isEverySideServing;
+  private CommitLogMode commitLogMode = CommitLogMode.NEVER;
   private boolean createsOnIfMatch;
   private int storeEndpointCount = 1;
 
@@ -137,7 +139,8 @@ final class Cluster {
   void startServer(String address) {
     ServerProcess previous = processesByAddress.get(address);
     if (previous == null || !previous.isAlive()) {
-      var process = new ServerProcess(scheduler, scenario.createNodeConfig(address), this);
+      var process =
+          new ServerProcess(scheduler, scenario.createNodeConfig(address, commitLogMode), this);
       processesByAddress.put(address, process);
       process.start();
     }
@@ -178,7 +181,9 @@ final class Cluster {
   /** Returns a loop and a store for an operator's command, in a process that runs no server. */
   Node.LoopResources createOperatorResources() {
     return createResources(
-        new ServerProcess(scheduler, scenario.createNodeConfig(OPERATOR_ADDRESS), this).drawLoop());
+        new ServerProcess(
+                scheduler, scenario.createNodeConfig(OPERATOR_ADDRESS, commitLogMode), this)
+            .drawLoop());
   }
 
   /** Returns the newest process at {@code address}, which may have terminated. */
@@ -259,6 +264,11 @@ final class Cluster {
 
   void setCreatesOnIfMatch(boolean createsOnIfMatch) {
     this.createsOnIfMatch = createsOnIfMatch;
+  }
+
+  /** Sets the mode of later processes. */
+  void setCommitLogMode(CommitLogMode commitLogMode) {
+    this.commitLogMode = commitLogMode;
   }
 
   int getStoreEndpointCount() {

@@ -185,7 +185,7 @@ final class OutageRun {
                 outage != Outage.NETWORK
                     && !(request.isWrite()
                         && (outage == Outage.STORE_WRITES
-                            || ObjectNames.isRootName(request.names().getFirst()))));
+                            || ObjectNames.isCommitName(request.names().getFirst()))));
         scheduler.runForMillis(durationMillis);
         cluster.setStoreRequestFilter((_, _) -> true);
       }

@@ -133,9 +133,13 @@ final class RollbackRun {
     SimulatedStore store = cluster.getStore();
     store.rollBack(backupMicros, scheduler.getMicros());
     cluster.getBucket().restoreFeatureLevels(store::readObject);
+    cluster.getBucket().clearLogs();
     List<ObjectSummary> objects =
         store.listObjects("").stream()
-            .filter(object -> ObjectNames.parseDataName(object.name()) != null)
+            .filter(
+                object ->
+                    ObjectNames.parseDataName(object.name()) != null
+                        || ObjectNames.parseLogEntryName(object.name()) != null)
             .toList();
     for (ObjectSummary object : objects) {
       cluster

@@ -1,5 +1,6 @@
 package dev.wayline.simulation;
 
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.NodeConfig;
@@ -88,7 +89,7 @@ record Scenario(
     return IntStream.range(0, serverCount).mapToObj(index -> "s" + index + ":1").toList();
   }
 
-  NodeConfig createNodeConfig(String address) {
+  NodeConfig createNodeConfig(String address, CommitLogMode commitLogMode) {
     return new NodeConfig(
         address,
         hasSeedAddresses ? getAddresses() : List.of(),
@@ -99,6 +100,7 @@ record Scenario(
         cleanupIntervalMillis,
         rootFlushBytes,
         chunkBytes,
-        limits);
+        limits,
+        commitLogMode);
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Multiset;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.Layout;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,7 @@ final class Simulation {
             Scenario.draw(random),
             cluster -> {
               cluster.usePresentTime();
+              cluster.setCommitLogMode(selectCommitLogMode(seed));
               if (isUpgrade) {
                 cluster.useRelease04();
               }
@@ -96,6 +98,11 @@ final class Simulation {
       failure = e;
     }
     return new Result(seed, failure, simulation.scheduler.getCounters());
+  }
+
+  /** The workload is too light to reach a log often by its load. */
+  private static CommitLogMode selectCommitLogMode(long seed) {
+    return seed % 3 == 0 ? CommitLogMode.UNDER_LOAD : CommitLogMode.ALWAYS;
   }
 
   private void runRandomWorkload(boolean isUpgrade) {

@@ -13,6 +13,7 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
 import java.util.List;
@@ -141,7 +142,11 @@ final class BackupTest {
 
     Run(int seed, Consumer<Clients> prepareBucket) {
       RandomSource random = new RandomSource(seed);
-      simulation = new Simulation(random, Scenario.draw(random).withStateBytes(64 << 20), null);
+      simulation =
+          new Simulation(
+              new VirtualScheduler(random, null, null),
+              Scenario.draw(random).withStateBytes(64 << 20),
+              cluster -> cluster.setCommitLogMode(CommitLogMode.ALWAYS));
       VirtualScheduler scheduler = simulation.scheduler;
       workload = new Workload(scheduler, simulation.clients);
       prepareBucket.accept(simulation.clients);

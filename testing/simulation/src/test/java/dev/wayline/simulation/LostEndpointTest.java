@@ -48,7 +48,7 @@ final class LostEndpointTest {
                 ObjectNames.getEndpointIndex(name.charAt(0), 2) == 1
                     && !name.equals(ObjectNames.FORMAT));
     Map<String, ByteString> roots =
-        Map.copyOf(Maps.filterKeys(stopped.bucket.objects, ObjectNames::isRootName));
+        Map.copyOf(Maps.filterKeys(stopped.bucket.objects, ObjectNames::isCommitName));
 
     List<String> rootNames = listUnusableRoots(stopped);
     assertThat(listUnusableRoots(stopped)).isEqualTo(rootNames);

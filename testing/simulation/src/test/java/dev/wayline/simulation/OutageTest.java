@@ -169,7 +169,7 @@ final class OutageTest {
     List<String> loadedRoots = new ArrayList<>();
     script.cluster.setStoreRequestFilter(
         (_, request) -> {
-          if (request instanceof StoreRequest.Get get && ObjectNames.isRootName(get.name())) {
+          if (request instanceof StoreRequest.Get get && ObjectNames.isCommitName(get.name())) {
             loadedRoots.add(get.name());
           }
           return true;

@@ -48,7 +48,11 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(Layout layout, Consumer<Cluster> prepareCluster) {
-    simulation = Simulations.createSimulation(layout, 3, prepareCluster);
+    this(layout, 3, prepareCluster);
+  }
+
+  ScriptedCluster(Layout layout, int serverCount, Consumer<Cluster> prepareCluster) {
+    simulation = Simulations.createSimulation(layout, serverCount, prepareCluster);
     scheduler = simulation.scheduler;
     cluster = simulation.cluster;
     clients = simulation.clients;

@@ -18,6 +18,8 @@ final class SimulationTest {
       List.of(
           Counter.SEGMENT_READS,
           Counter.MERGES,
+          Counter.LOG_ENTRIES,
+          Counter.LOG_FENCES,
           Counter.EVACUATIONS,
           Counter.MEMORY_REFUSALS,
           Counter.QUEUE_GROWTHS,

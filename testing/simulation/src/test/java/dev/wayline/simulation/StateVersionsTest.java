@@ -158,7 +158,8 @@ final class StateVersionsTest {
     keys.writeState(KEY, 100);
     var read = GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(1);
     scripted.cluster.setStoreRequestFilter(
-        (_, request) -> !request.isWrite() || !ObjectNames.isRootName(request.names().getFirst()));
+        (_, request) ->
+            !request.isWrite() || !ObjectNames.isCommitName(request.names().getFirst()));
 
     Response response = scripted.clients.createCall(read).withRetries(false).awaitResponse();
 

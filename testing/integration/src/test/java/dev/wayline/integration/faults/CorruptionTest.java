@@ -100,7 +100,7 @@ class CorruptionTest extends ClusterFixture {
         () -> client.runRequest(createRenew(KEY, token)),
         _ ->
             findStoredCopies(value).keySet().stream()
-                .allMatch(name -> ObjectNames.isRootName(name) == isInline));
+                .allMatch(name -> ObjectNames.isCommitName(name) == isInline));
     client.runRequest(createRelease(KEY, token));
     client.runRequest(createEnqueue("tasks", NewMessage.newBuilder().setKey(KEY)));
     corruptStoredCopy(value);

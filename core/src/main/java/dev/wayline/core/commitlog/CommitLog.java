@@ -1,0 +1,271 @@
+package dev.wayline.core.commitlog;
+
+import com.google.protobuf.ByteString;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.proto.LogPosition;
+import dev.wayline.core.proto.RootDelta;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one log, from its first checkpoint until it closes. Its ID is never used again. */
+public final class CommitLog {
+  private static final int MAX_IN_FLIGHT_COUNT = 16;
+
+  /** An entry takes no further delta beyond this size, and none starts while this is in flight. */
+  private static final int MAX_IN_FLIGHT_BYTES = 32 << 20;
+
+  /** The entries that a load replays, if they are small. */
+  static final int MAX_TAIL_COUNT = 128;
+
+  /** Checkpoints that fall this many times behind close the log, which bounds a replay. */
+  static final int MAX_TAIL_FACTOR = 4;
+
+  /** An entry that takes this long beyond the usual latency closes the log. */
+  private static final long ENTRY_TIMEOUT_MILLIS = 1500;
+
+  private static final int TIMEOUT_INTERVAL_COUNT = 8;
+
+  private final Storage storage;
+  private final Loop loop;
+  private final LongSupplier intervalMillis;
+  private final long id;
+
+  /** A replay's work is measured in bytes, and each entry counts for this many more. */
+  private final long entryOverheadBytes;
+
+  private final long maxTailBytes;
+
+  /** In the order of their positions. */
+  private final SequencedSet<Pin> pins = new LinkedHashSet<>();
+
+  private final SequencedSet<Member> waitingMembers = new LinkedHashSet<>();
+  private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+  private long nextIndex;
+  private long acknowledgedCount;
+  private long deletedCount;
+  private long totalBytes;
+  private long inFlightBytes;
+  private long nextStartMillis;
+  private double dueCheckpointCount;
+  private boolean isEntryScheduled;
+  private boolean isClosed;
+
+  /** A root that commits through the log. */
+  public interface Member {
+    /** Builds the root's next version, or returns null if the root has left {@code log}. */
+    @Nullable RootDelta buildDelta(CommitLog log);
+
+    /** The log has the root's version {@code sequence}, and no fence precedes it. */
+    void onAcknowledged(CommitLog log, long sequence);
+
+    /** Starts to move the root's pin forward, or returns false if that is in progress. */
+    boolean tryStartCheckpoint();
+
+    void onLogClosed(CommitLog log);
+  }
+
+  /** Keeps the entries that one version of a root object needs, if that may be the stored one. */
+  public final class Pin {
+    private final Member member;
+    private final long index = nextIndex;
+    private final long precedingBytes = totalBytes;
+
+    private Pin(Member member) {
+      this.member = member;
+    }
+
+    public CommitLog getLog() {
+      return CommitLog.this;
+    }
+
+    public LogPosition getPosition() {
+      return LogPosition.newBuilder().setLogId(id).setIndex(index).build();
+    }
+
+    /** Follows a successful CAS of a later version. */
+    public void release() {
+      pins.remove(this);
+      deleteUnpinnedEntries();
+    }
+  }
+
+  private record LoggedVersion(Member member, long sequence) {}
+
+  private static final class PendingEntry {
+    final List<LoggedVersion> versions = new ArrayList<>();
+    Cancellable writer = Cancellable.NONE;
+    Cancellable timeout = Cancellable.NONE;
+    int byteCount;
+    boolean isStored;
+  }
+
+  /** {@code intervalMillis} is the least time between the starts of two entries. */
+  CommitLog(Storage storage, LongSupplier intervalMillis) {
+    this.storage = storage;
+    this.loop = storage.loop();
+    this.intervalMillis = intervalMillis;
+    this.id = loop.getRandom().nextLong();
+    long flushBytes = storage.config().rootFlushBytes();
+    // The rows of the tail stay in memory until their roots' flushes.
+    this.maxTailBytes =
+        Math.clamp(
+            storage.config().limits().stateBytes() / 32,
+            16 * flushBytes,
+            MAX_TAIL_COUNT * flushBytes);
+    this.entryOverheadBytes = maxTailBytes / MAX_TAIL_COUNT;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean hasFailedFirstEntry() {
+    return isClosed && nextIndex > 0 && acknowledgedCount == 0;
+  }
+
+  /** Returns the position for a version that has all of the member's deltas so far. */
+  public Pin addPin(Member member) {
+    Pin pin = new Pin(member);
+    pins.add(pin);
+    return pin;
+  }
+
+  /** Gives {@code member} a part of the next entry. */
+  public void requestDelta(Member member) {
+    waitingMembers.add(member);
+    scheduleEntry();
+  }
+
+  /** Stops writing and acknowledging. The entries in flight may still be applied. */
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    storage.counters().incrementCounter(Counter.CLOSED_LOGS);
+    for (PendingEntry entry : pendingEntries) {
+      entry.writer.cancel();
+      entry.timeout.cancel();
+    }
+    pendingEntries.clear();
+    waitingMembers.clear();
+    List.copyOf(pins).forEach(pin -> pin.member.onLogClosed(this));
+  }
+
+  private void scheduleEntry() {
+    if (isEntryScheduled
+        || waitingMembers.isEmpty()
+        || pendingEntries.size() >= MAX_IN_FLIGHT_COUNT
+        || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+      return;
+    }
+    isEntryScheduled = true;
+    long delayMillis = nextStartMillis - loop.getMonotonicMillis();
+    if (delayMillis > 0) {
+      loop.schedule(delayMillis, this::startEntry);
+    } else {
+      // The loop's queued tasks may add to it.
+      loop.execute(this::startEntry);
+    }
+  }
+
+  private void startEntry() {
+    // A checkpoint that is built with a delta names the position after this entry.
+    long index = nextIndex++;
+    PendingEntry entry = new PendingEntry();
+    List<RootDelta> deltas = new ArrayList<>();
+    // A member that asks again meanwhile waits for the next entry.
+    for (int count = waitingMembers.size();
+        count > 0 && !isClosed && entry.byteCount < MAX_IN_FLIGHT_BYTES;
+        count--) {
+      Member member = waitingMembers.removeFirst();
+      RootDelta delta = member.buildDelta(this);
+      if (delta != null) {
+        deltas.add(delta);
+        entry.versions.add(new LoggedVersion(member, delta.getVersion().getSequence()));
+        entry.byteCount += delta.getSerializedSize();
+      }
+    }
+    if (deltas.isEmpty()) {
+      nextIndex = index;
+    } else if (!isClosed) {
+      writeEntry(index, entry, LogCodec.encodeEntry(deltas));
+      requestCheckpoints(entry.byteCount + entryOverheadBytes);
+    }
+    isEntryScheduled = false;
+    scheduleEntry();
+  }
+
+  private void writeEntry(long index, PendingEntry entry, ByteString body) {
+    storage.counters().incrementCounter(Counter.LOG_ENTRIES);
+    long entryIntervalMillis = intervalMillis.getAsLong();
+    nextStartMillis = loop.getMonotonicMillis() + entryIntervalMillis;
+    pendingEntries.add(entry);
+    inFlightBytes += entry.byteCount;
+    EntryWriter writer =
+        new EntryWriter(
+            storage.store(),
+            ObjectNames.getLogEntryName(id, index),
+            body,
+            isStored -> handleResult(entry, isStored));
+    entry.writer = writer;
+    // The log's prefix or endpoint may be failing, while those of its roots work.
+    entry.timeout =
+        loop.schedule(
+            ENTRY_TIMEOUT_MILLIS + TIMEOUT_INTERVAL_COUNT * entryIntervalMillis, this::close);
+    writer.start();
+  }
+
+  private void handleResult(PendingEntry entry, boolean isStored) {
+    if (!isStored) {
+      close();
+      return;
+    }
+    entry.isStored = true;
+    entry.timeout.cancel();
+    while (!pendingEntries.isEmpty() && pendingEntries.getFirst().isStored) {
+      PendingEntry acknowledged = pendingEntries.removeFirst();
+      acknowledgedCount++;
+      inFlightBytes -= acknowledged.byteCount;
+      acknowledged.versions.forEach(
+          version -> version.member.onAcknowledged(this, version.sequence));
+    }
+    scheduleEntry();
+  }
+
+  /** Spreads one checkpoint of each root evenly over {@code maxTailBytes} of entries. */
+  private void requestCheckpoints(long addedBytes) {
+    totalBytes += addedBytes;
+    if (totalBytes - pins.getFirst().precedingBytes > MAX_TAIL_FACTOR * maxTailBytes) {
+      close();
+      return;
+    }
+    dueCheckpointCount += (double) addedBytes * pins.size() / maxTailBytes;
+    if (dueCheckpointCount >= 1) {
+      for (Pin pin : List.copyOf(pins)) {
+        if (dueCheckpointCount >= 1 && pin.member.tryStartCheckpoint()) {
+          dueCheckpointCount--;
+        }
+      }
+      dueCheckpointCount = Math.min(dueCheckpointCount, 1);
+    }
+  }
+
+  /** Leaves the entries that were never acknowledged to the sweep, since a fence may be there. */
+  private void deleteUnpinnedEntries() {
+    long endIndex = Math.min(acknowledgedCount, pins.isEmpty() ? nextIndex : pins.getFirst().index);
+    for (; deletedCount < endIndex; deletedCount++) {
+      storage.deleter().deleteObject(ObjectNames.getLogEntryName(id, deletedCount));
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.wayline.core.commitlog;
+
+import dev.wayline.api.v1.Failure;
+import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.CommitLogMode;
+import dev.wayline.core.port.Loop;
+import dev.wayline.core.proto.LogPosition;
+import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.RootReplay;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's logs: the one that it writes while its shards are busy, and those that it replays. */
+public final class CommitLogs {
+  private static final long PERIOD_MILLIS = 1000;
+  private static final int BACKOFF_PERIOD_COUNT = 30;
+
+  /** A log has about this many entries in flight, so it saves writes above as many commits. */
+  private static final int PIPELINE_DEPTH = 2;
+
+  /** A single shard gains from the pipeline too, once it is being written most of the time. */
+  private static final double BUSY_SHARD_FRACTION = 0.8;
+
+  private static final double LATENCY_WEIGHT = 1 / 64.0;
+
+  private final Storage storage;
+  private final Loop loop;
+  private final LongSupplier minIntervalMillis;
+  private final Map<Long, LogReader> readersByLogId = new HashMap<>();
+  private final BitSet committedShards = new BitSet();
+  private @Nullable CommitLog log;
+  private long failedPeriodCount;
+  private long periodStartMillis;
+  private long periodCommitMillis;
+  private double latencyMillis;
+
+  /** {@code minIntervalMillis} is the least time between two commits that the CPU time allows. */
+  public CommitLogs(Storage storage, LongSupplier minIntervalMillis) {
+    this.storage = storage;
+    this.loop = storage.loop();
+    this.minIntervalMillis = minIntervalMillis;
+  }
+
+  /** Returns the log that the next CAS of {@code root} should name, if any. */
+  public @Nullable CommitLog findOpenLog(RootId root) {
+    return root.kind() == RootRef.Kind.SHARD && log != null && !log.isClosed() ? log : null;
+  }
+
+  /** Counts a confirmed commit, by CAS or through the log. */
+  public void recordCommit(RootId root, long durationMillis) {
+    if (root.kind() != RootRef.Kind.SHARD
+        || storage.config().commitLogMode() == CommitLogMode.NEVER
+        || !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      return;
+    }
+    if (committedShards.isEmpty() && log == null) {
+      startPeriod();
+    }
+    committedShards.set(root.index());
+    periodCommitMillis += durationMillis;
+    // A stall says little about the next write.
+    double sampleMillis = Math.min((double) durationMillis, 2 * latencyMillis + 1);
+    latencyMillis =
+        latencyMillis == 0
+            ? durationMillis
+            : latencyMillis + LATENCY_WEIGHT * (sampleMillis - latencyMillis);
+  }
+
+  /**
+   * Fences the log that {@code checkpoint} names, and reports the version at its end. Like the
+   * checkpoint, that may be stale until a CAS on the checkpoint has succeeded.
+   */
+  public Cancellable replayLog(
+      RootId root,
+      RootVersion checkpoint,
+      Consumer<RootVersion> onVersion,
+      Consumer<Failure> onFailure,
+      Runnable onFailedRequest) {
+    LogPosition position = checkpoint.getLogPosition();
+    LogReader reader = readersByLogId.get(position.getLogId());
+    if (reader == null) {
+      reader = new LogReader(storage, position.getLogId());
+      readersByLogId.put(position.getLogId(), reader);
+      dropWhenIdle(position.getLogId(), reader);
+    }
+    return reader.readTail(
+        position.getIndex(),
+        entries -> {
+          RootReplay replay = new RootReplay(root, checkpoint);
+          entries.forEach(replay::applyEntry);
+          onVersion.accept(replay.buildVersion());
+        },
+        onFailure,
+        onFailedRequest);
+  }
+
+  private void dropWhenIdle(long logId, LogReader reader) {
+    loop.schedule(
+        PERIOD_MILLIS,
+        () -> {
+          if (reader.isIdle()) {
+            readersByLogId.remove(logId);
+          } else {
+            dropWhenIdle(logId, reader);
+          }
+        });
+  }
+
+  private void startPeriod() {
+    periodStartMillis = loop.getMonotonicMillis();
+    loop.schedule(PERIOD_MILLIS, this::endPeriod);
+  }
+
+  private void endPeriod() {
+    boolean needsLog = needsLog();
+    committedShards.clear();
+    periodCommitMillis = 0;
+    if (needsLog) {
+      if (log == null || (log.isClosed() && !isBackingOff(log))) {
+        log = new CommitLog(storage, this::computeIntervalMillis);
+      }
+      startPeriod();
+    } else if (log != null) {
+      log.close();
+      log = null;
+    }
+  }
+
+  /** Each log that the store does not take stalls its roots until its timeout. */
+  private boolean isBackingOff(CommitLog closed) {
+    return closed.hasFailedFirstEntry() && ++failedPeriodCount % BACKOFF_PERIOD_COUNT != 0;
+  }
+
+  private boolean needsLog() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (committedShards.isEmpty()) {
+      return false;
+    }
+    double meanInFlightCount = (double) periodCommitMillis / (nowMillis - periodStartMillis);
+    double minCount = Math.min(PIPELINE_DEPTH, BUSY_SHARD_FRACTION * committedShards.cardinality());
+    return storage.config().commitLogMode() == CommitLogMode.ALWAYS
+        || meanInFlightCount >= (log == null ? minCount : minCount / 2);
+  }
+
+  private long computeIntervalMillis() {
+    return Math.max(minIntervalMillis.getAsLong(), (long) (latencyMillis / PIPELINE_DEPTH));
+  }
+}

@@ -1,0 +1,24 @@
+/**
+ * A log of numbered entries, which carries the commits of all busy shards of one loop. A shard's
+ * root object is then a checkpoint: its newest version is that object, plus its deltas in the
+ * entries from the object's {@code log_position} up to the first fence.
+ *
+ * <p>{@code testing/models/commit_log.py} loses an acknowledged commit without any of these rules:
+ *
+ * <ul>
+ *   <li>Entries and fences are only created if absent. Entries are acknowledged in order, each
+ *       after a check of the rollback marker.
+ *   <li>A root logs deltas only between a proved CAS that names the log, and the start of one that
+ *       does not.
+ *   <li>A load finds the end by a fence, never by a 404. It counts only after a CAS on the version
+ *       from which it started.
+ *   <li>An entry is deleted once no root's proved or sent version needs it. A fence never is.
+ * </ul>
+ *
+ * <p>Any trouble closes the log, and its roots continue by CAS. See
+ * journal/decisions/commit-log.md.
+ */
+@NullMarked
+package dev.wayline.core.commitlog;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,104 @@
+package dev.wayline.core.gc;
+
+import dev.wayline.core.async.Pipeline;
+import dev.wayline.core.async.Priority;
+import dev.wayline.core.commitlog.LogCodec;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
+import dev.wayline.core.port.ObjectStore.ListedObject;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.LogPosition;
+import dev.wayline.core.runtime.CommandSender;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Deletes the listed entries that no shard needs, which their writer left when it lost its roots. A
+ * read first proves that an object is no fence, and that any later checkpoint is beyond it.
+ */
+final class LogCollector {
+  private static final int CONCURRENCY = 16;
+
+  private final Storage storage;
+  private final CommandSender sender;
+  private final int shardCount;
+  private final List<LogPosition> entries = new ArrayList<>();
+
+  LogCollector(Storage storage, CommandSender sender, int shardCount) {
+    this.shardCount = shardCount;
+    this.storage = storage;
+    this.sender = sender;
+  }
+
+  void collectEntries(List<ListedObject> objects, Runnable onDone) {
+    Runnable deleteEntries =
+        () -> {
+          for (LogPosition entry : entries) {
+            storage
+                .deleter()
+                .deleteObject(ObjectNames.getLogEntryName(entry.getLogId(), entry.getIndex()));
+          }
+          onDone.run();
+        };
+    List<RootId> shards = IntStream.range(0, shardCount).mapToObj(RootId::forShard).toList();
+    Pipeline.runSteps(
+        objects,
+        CONCURRENCY,
+        this::readEntry,
+        () -> Pipeline.runSteps(shards, CONCURRENCY, this::keepNeededEntries, deleteEntries));
+  }
+
+  private void readEntry(ListedObject object, Runnable onDone) {
+    LogPosition position = ObjectNames.parseLogEntryName(object.name());
+    if (position == null || object.size() == LogCodec.FENCE.size()) {
+      onDone.run();
+      return;
+    }
+    storage
+        .store()
+        .getObject(
+            object.name(),
+            Priority.NORMAL,
+            (result, _) -> {
+              if (isEntry(result)) {
+                entries.add(position);
+              }
+              onDone.run();
+              return true;
+            });
+  }
+
+  private static boolean isEntry(GetResult result) {
+    try {
+      return result instanceof Found found && !LogCodec.isFence(LogCodec.decodeEntry(found.body()));
+    } catch (CorruptObjectException e) {
+      return false; // It may be a fence.
+    }
+  }
+
+  private void keepNeededEntries(RootId shard, Runnable onDone) {
+    if (entries.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    sender.sendCommand(
+        shard,
+        Command.newBuilder().setConfirm(Command.Empty.getDefaultInstance()),
+        reply -> {
+          if (reply.hasFailure()) {
+            entries.clear();
+          }
+          for (LogPosition needed : reply.getLogPositionsList()) {
+            entries.removeIf(
+                entry ->
+                    entry.getLogId() == needed.getLogId() && entry.getIndex() >= needed.getIndex());
+          }
+          onDone.run();
+        });
+  }
+}

@@ -1,0 +1,259 @@
+package dev.wayline.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import dev.wayline.core.commitlog.LogCodec;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.port.CommitLogMode;
+import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.SimulatedStore;
+import dev.wayline.simulator.model.StoreRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Holders write checkpoints without a pause, so that the shards commit through logs. */
+final class CommitLogTest {
+  private static final int KEY_COUNT = 96;
+
+  private final Map<String, ByteString> acknowledgedValues = new HashMap<>();
+  private final Multiset<String> acknowledgedCountsByKey = HashMultiset.create();
+  private ScriptedCluster script;
+  private SimulatedStore store;
+  private boolean isWriting = true;
+  private int writerCount;
+
+  @Test
+  void busyShardsShareTheirWrites() {
+    startLoad(3);
+
+    long commitCount = measureCounter(Counter.COMMITS, 3_000);
+    long writeCount = measureCounter(Counter.STORE_WRITES, 3_000);
+
+    assertThat(writeCount).isLessThan(commitCount / 2);
+  }
+
+  @Test
+  void lightLoadOpensNoLog() {
+    startCluster(Layout.PACKED, 3, _ -> {});
+
+    for (int index = 0; index < 100; index++) {
+      acquireKey("key" + index);
+    }
+
+    assertThat(script.cluster.sumCounter(Counter.LOG_ENTRIES)).isZero();
+  }
+
+  @Test
+  void objectsLayoutOpensNoLog() {
+    startCluster(Layout.OBJECTS, 3, _ -> {});
+    startWriters();
+
+    assertThat(script.cluster.sumCounter(Counter.LOG_ENTRIES)).isZero();
+  }
+
+  @Test
+  void bucketOfThePreviousReleaseGetsNoLog() {
+    startCluster(Layout.PACKED, 3, Cluster::useRelease04);
+    startWriters();
+
+    assertThat(script.cluster.sumCounter(Counter.LOG_ENTRIES)).isZero();
+  }
+
+  @Test
+  void logStaysShortAndLeavesNothingOnceTheLoadEnds() {
+    startLoad(1);
+
+    script.scheduler.runForMillis(30_000);
+    assertThat(listLogObjects().size())
+        .isLessThan((int) script.cluster.sumCounter(Counter.LOG_ENTRIES) / 3);
+    stopLoadAndVerifyValues();
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(listLogObjects()).isEmpty();
+  }
+
+  @Test
+  void survivorsReplayTheLogsOfAKilledServerUnderStaleReads() {
+    startLoad(3);
+    store.setFaults(RollbackRun.HEALTHY.withStaleReads(0.5, 5_000));
+
+    script.cluster.getProcess("s0:1").kill();
+    script.scheduler.runForMillis(5_000);
+
+    assertThat(script.cluster.sumCounter(Counter.LOG_FENCES)).isPositive();
+    stopLoadAndVerifyValues();
+  }
+
+  @Test
+  void pausedWriterAcknowledgesNothingAfterItsFence() {
+    startLoad(3);
+
+    script.cluster.getProcess("s0:1").pauseForMillis(5_000);
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(script.cluster.sumCounter(Counter.LOG_FENCES)).isPositive();
+    stopLoadAndVerifyValues();
+  }
+
+  @Test
+  void rootsContinueByCasWhileTheStoreDropsEveryEntry() {
+    startLoad(1);
+    script.cluster.setStoreRequestFilter((_, request) -> !isLogRequest(request));
+
+    script.scheduler.runForMillis(5_000);
+    int previousCount = acknowledgedCountsByKey.size();
+    script.scheduler.runForMillis(5_000);
+
+    assertThat(acknowledgedCountsByKey.size() - previousCount).isGreaterThan(20 * KEY_COUNT);
+    assertThat(script.listFailures()).isEmpty();
+    stopLoadAndVerifyValues();
+  }
+
+  @Test
+  void replayCorrectsADamagedByteOfEachEntry() {
+    startLoad(1);
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(1_000);
+    for (String name : listLogObjects()) {
+      byte[] body = requireNonNull(store.readObject(name));
+      body[body.length / 2] ^= 0x55;
+      String tag = Digests.computeMd5Hex(ByteString.copyFrom(body));
+      store.restoreObject(new ObjectSummary(name, body.length, tag, 0), Body.of(body), 0);
+    }
+
+    script.cluster.startAllServers();
+
+    stopLoadAndVerifyValues();
+    assertThat(script.cluster.sumCounter(Counter.DAMAGED_READS)).isPositive();
+  }
+
+  /** A create succeeds on the older store, and no root is read or written for seconds. */
+  @Test
+  void entryIsNotAcknowledgedAfterARollback() {
+    startLoad(1);
+    long backupMicros = script.scheduler.getMicros();
+    long token = acquireKey("held");
+    script.scheduler.runForMillis(3_000);
+
+    RollbackRun.restoreBucket(script.scheduler, script.cluster, backupMicros);
+    var put = PutStateRequest.newBuilder().setKey("held").setToken(token).setSequence(1);
+    Response response = script.sendUnrecorded(Request.newBuilder().setPutState(put));
+
+    assertThat(response.hasFailure()).as("a refusal in %s", response).isTrue();
+    assertThat(script.cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isOne();
+  }
+
+  @Test
+  void inspectorDescribesEntriesAndFences() {
+    startLoad(1);
+    ByteString entry = ByteString.copyFrom(store.readObject(listLogObjects().getFirst()));
+
+    assertThat(ObjectInspector.describeObject(entry))
+        .contains("kind: LOG_ENTRY", "delta {", "resident_row", "name: \"key");
+    assertThat(ObjectInspector.describeObject(LogCodec.FENCE)).contains("is_fence: true");
+  }
+
+  private void startCluster(Layout layout, int serverCount, Consumer<Cluster> prepareCluster) {
+    script =
+        new ScriptedCluster(
+            layout,
+            serverCount,
+            prepareCluster.andThen(
+                cluster -> {
+                  cluster.setCommitLogMode(CommitLogMode.UNDER_LOAD);
+                  cluster.getStore().setFaults(RollbackRun.HEALTHY);
+                }));
+    store = script.cluster.getStore();
+    // The random seeds check each entry, which is too slow for this load.
+    script.cluster.getBucket().disableChecks();
+  }
+
+  private void startLoad(int serverCount) {
+    startCluster(Layout.PACKED, serverCount, _ -> {});
+    startWriters();
+    assertThat(listLogObjects()).isNotEmpty();
+  }
+
+  private void startWriters() {
+    Map<String, Long> tokensByKey = new HashMap<>();
+    for (int index = 0; index < KEY_COUNT; index++) {
+      tokensByKey.put("key" + index, acquireKey("key" + index));
+    }
+    writerCount = KEY_COUNT;
+    tokensByKey.forEach((key, token) -> writeValues(key, token, 1));
+    script.scheduler.runForMillis(4_000);
+  }
+
+  private long acquireKey(String key) {
+    var acquire = AcquireRequest.newBuilder().setKey(key).setTtlMs(ScriptedCluster.LONG_TTL_MILLIS);
+    return script.clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+  }
+
+  private void writeValues(String key, long token, int sequence) {
+    ByteString value = script.clients.createPayload(100);
+    var put = PutStateRequest.newBuilder().setKey(key).setToken(token).setSequence(sequence);
+    script
+        .clients
+        .createCall(put.setData(value))
+        .start(
+            response -> {
+              if (response.hasPutState()) {
+                acknowledgedValues.put(key, value);
+                acknowledgedCountsByKey.add(key);
+              }
+              if (isWriting || response.hasFailure()) {
+                writeValues(key, token, sequence + 1);
+              } else {
+                writerCount--;
+              }
+            });
+  }
+
+  private void stopLoadAndVerifyValues() {
+    isWriting = false;
+    script.measureMillisUntil(() -> writerCount == 0);
+    acknowledgedValues.forEach(
+        (key, value) -> {
+          Response read =
+              script.clients.createCall(GetStateRequest.newBuilder().setKey(key)).awaitSuccess();
+          assertThat(read.getGetState().getData()).as(key).isEqualTo(value);
+          assertThat(read.getGetState().getVersion())
+              .as("the version of %s", key)
+              .isGreaterThanOrEqualTo(acknowledgedCountsByKey.count(key));
+        });
+  }
+
+  private long measureCounter(Counter counter, int durationMillis) {
+    long previous = script.cluster.sumCounter(counter);
+    script.scheduler.runForMillis(durationMillis);
+    return script.cluster.sumCounter(counter) - previous;
+  }
+
+  private List<String> listLogObjects() {
+    return store.listObjects("").stream()
+        .map(ObjectSummary::name)
+        .filter(name -> ObjectNames.parseLogEntryName(name) != null)
+        .toList();
+  }
+
+  private static boolean isLogRequest(StoreRequest request) {
+    return request.names().getFirst().contains("/log/");
+  }
+}
