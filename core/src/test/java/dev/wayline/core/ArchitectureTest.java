@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import dev.wayline.core.async.TaskScope;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
@@ -102,12 +103,34 @@ class ArchitectureTest {
         .resideInAnyPackage("..core.queue..", "..core.task..", "..core.key..")
         .and()
         .haveNameNotMatching(
-            ".*\\.(Partitions|PartitionMachine|PartitionImporter|ItemStager|KeyClient|KeyWriter|KeyAcquirer)(\\$.*)?")
+            ".*\\.(Partitions|PartitionMachine|PartitionImporter|ItemStager|KeyClient|KeyWriter)(\\$.*)?")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(Root.class, Call.class, CommandSender.class, TaskScope.class, Loop.class)
         .orShould()
         .callMethod(RootView.class, "getStorage")
+        .check(CLASSES);
+  }
+
+  /** {@code relay} and {@code scaling} choose partitions, which is what a layout is for. */
+  @Test
+  void rulesDoNotKnowTheLayout() {
+    DescribedPredicate<JavaMethodCall> asksForLayout =
+        DescribedPredicate.describe(
+            "the layout or the kind of a root",
+            call ->
+                call.getName().matches("isPacked|isInEveryShard|getShardCount|isSingleKey|localKey")
+                    || (call.getName().equals("kind")
+                        && call.getTargetOwner().isEquivalentTo(RootId.class)));
+    noClasses()
+        .that()
+        .resideInAnyPackage("..core.queue.*", "..core.task..", "..core.key..")
+        .and()
+        .resideOutsideOfPackages("..relay", "..scaling")
+        .and()
+        .haveNameNotMatching(".*\\.(ItemStager|KeyClient|KeyWriter|KeyRow)(\\$.*)?")
+        .should()
+        .callMethodWhere(asksForLayout)
         .check(CLASSES);
   }
 

@@ -74,9 +74,13 @@ public final class KeyRules {
    * about to receive it. The consumer would drop it, and the message would lose an attempt.
    */
   public static Entry renewIfDue(Entry entry, int ttlMillis, long clockMillis) {
-    return entry.getDeadlineMs() - clockMillis < Math.min(ttlMillis / 2, MIN_USABLE_MILLIS)
+    return isRenewalDue(entry.getDeadlineMs(), ttlMillis, clockMillis)
         ? renewLease(entry, ttlMillis, clockMillis)
         : entry;
+  }
+
+  public static boolean isRenewalDue(long deadlineMillis, int ttlMillis, long clockMillis) {
+    return deadlineMillis - clockMillis < Math.min(ttlMillis / 2, MIN_USABLE_MILLIS);
   }
 
   static Entry endLease(Entry entry) {

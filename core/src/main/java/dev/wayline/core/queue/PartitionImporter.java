@@ -42,7 +42,8 @@ public final class PartitionImporter implements Subqueue.Listener {
   /** Adds a batch or a message. */
   public void addMessages(Entry entry) {
     if (MessageRules.isInFlight(entry)) {
-      partition.replaceDelivery(null, entry);
+      partition.table.putResident(
+          partition.getDeliveryKey(entry.getMessage().getSequence()), entry);
     } else {
       // The retried subqueue is ordered by this number, and must follow the sequence numbers.
       partition.editState().setLastRetryNumber(entry.getMessage().getSequence());

@@ -21,7 +21,6 @@ import dev.wayline.core.queue.delivery.DequeueResponder;
 import dev.wayline.core.queue.delivery.GroupReservations;
 import dev.wayline.core.queue.delivery.LoadReporter;
 import dev.wayline.core.queue.delivery.Settlement;
-import dev.wayline.core.queue.delivery.SpeculativeDequeues;
 import dev.wayline.core.queue.enqueue.Enqueuer;
 import dev.wayline.core.queue.enqueue.ItemStager;
 import dev.wayline.core.queue.partition.Partition;
@@ -57,7 +56,7 @@ final class PartitionMachine {
 
   private final Partition partition;
   private final ConsumerQueue consumers;
-  private final SpeculativeDequeues speculations;
+
   private final DeliveryScheduler scheduler;
   private final LoadReporter load;
 
@@ -83,8 +82,8 @@ final class PartitionMachine {
     partition =
         new Partition(
             root, groupCountsTable, retained, digest, stored, () -> onChange.accept(this));
-    speculations = new SpeculativeDequeues(partition, keys, this::requeueDelivery);
-    consumers = new ConsumerQueue(partition, keys, speculations, outbox, this::onLoadChange);
+
+    consumers = new ConsumerQueue(partition, keys, outbox, this::onLoadChange);
     scheduler = consumers.scheduler;
     sizer = new QueueSizer(partition, () -> scheduler.countStored() > 0, this::updateQueue);
     coordinator = new Coordinator(partition, sizer, this::updateQueue);
@@ -99,7 +98,7 @@ final class PartitionMachine {
             mover,
             new ItemStager(root, partition),
             this::updateQueue);
-    settlement = new Settlement(partition, keys, scheduler, outbox);
+    settlement = consumers.settlement;
 
     cancelCleaner = new CancelCleaner(partition, scheduler);
     administration =
@@ -167,10 +166,10 @@ final class PartitionMachine {
         settlement.applyResult(command.getApplyTaskResult());
         // The completion's `next` may be waiting for the task's successor.
         scheduler.getSubqueues().sequencer.advance();
-        speculations.confirmCompletion(command.getApplyTaskResult().getRequestHash());
+        consumers.speculations.confirmCompletion(command.getApplyTaskResult().getRequestHash());
         effects.confirmReply(call, Reply.getDefaultInstance());
       }
-      case VERIFY_CLAIM -> consumers.claimer.verifyClaim(call);
+      case VERIFY_CLAIM -> consumers.acquirer.verifyClaim(call);
       case GET_COUNTS,
           PURGE,
           REDRIVE,
@@ -180,7 +179,8 @@ final class PartitionMachine {
           REPORT_HELD_POLLS,
           CLOSE_PARTITION ->
           administration.applyCall(call);
-      case RESERVE_GROUPS -> GroupReservations.reserveGroups(partition, call);
+      case RESERVE_GROUPS ->
+          new GroupReservations(partition, scheduler.deliveries).reserveGroups(call);
       case SET_QUOTA -> scheduler.limit.applyQuota(call);
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
@@ -221,17 +221,18 @@ final class PartitionMachine {
     scheduler.getSubqueues().sequencer.advance();
   }
 
-  /** Stores the changed blocked keys, and returns the partition's own entry. */
+  /** Stores the changed deliveries and blocked keys, and returns the partition's own entry. */
   Entry saveState() {
+    scheduler.deliveries.saveChanges();
     scheduler.blocked.saveChanges();
     scheduler.getSubqueues().saveState();
     checkState(
-        partition.getInFlightCount() >= 0
-            && partition.getDeliveryCount() >= partition.getInFlightCount()
+        scheduler.deliveries.getInFlightCount() >= 0
+            && scheduler.deliveries.getMessageCount() >= scheduler.deliveries.getInFlightCount()
             && scheduler.blocked.getMessageCount() >= 0,
         "the partition counts %s deliveries, %s of them in flight, and %s blocked tasks",
-        partition.getDeliveryCount(),
-        partition.getInFlightCount(),
+        scheduler.deliveries.getMessageCount(),
+        scheduler.deliveries.getInFlightCount(),
         scheduler.blocked.getMessageCount());
     return partition.encodeState();
   }
@@ -264,7 +265,7 @@ final class PartitionMachine {
     return !hasBackgroundWork()
         // An eviction discards the state of a partition that has no catalog entry.
         && (getQueue().getVersion() > 0 || !partition.getState().hasPendingIndexLimit())
-        && partition.getDeliveryCount()
+        && scheduler.deliveries.getMessageCount()
                 + scheduler.locks.getLockCount()
                 + scheduler.blocked.getMessageCount()
                 + consumers.getWaiterCount()
@@ -276,13 +277,13 @@ final class PartitionMachine {
         && scheduler.listScans(true).stream().noneMatch(SharedScan::isRunning);
   }
 
+  void onRootClosed() {
+    scheduler.deliveries.abandonGrants();
+  }
+
   void evict() {
     isEvicted = true;
     scheduler.getSubqueues().close();
-  }
-
-  private void requeueDelivery(Entry delivery, int delayMillis) {
-    settlement.requeueDelivery(delivery, delayMillis);
   }
 
   private void onLoadChange() {

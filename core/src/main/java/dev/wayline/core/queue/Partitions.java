@@ -89,6 +89,8 @@ public final class Partitions implements StateMachine {
     }
     machines.values().forEach(PartitionMachine::start);
     outbox.resendAll();
+    root.getScope()
+        .addCloseListener(() -> machines.values().forEach(PartitionMachine::onRootClosed));
     groupCountsTable.setCleanupListener(
         member ->
             loadMachine(
@@ -148,7 +150,7 @@ public final class Partitions implements StateMachine {
 
   @Override
   public void expireRow(RowKey key, Entry entry) {
-    getMachine(key.getDigest()).settlement.expireDelivery(entry);
+    getMachine(key.getDigest()).settlement.expireDelivery(entry.getMessage().getSequence());
   }
 
   @Override
@@ -157,6 +159,8 @@ public final class Partitions implements StateMachine {
       PartitionMachine machine = changedMachines.getFirst();
       if (machine.equals(machines.get(machine.getDigest()))) {
         machine.prepareCommit();
+        // The keys of this root answer, and their tasks are claimed.
+        root.getScope().runDeferredActions();
         root.getTable().putResident(toRowKey(machine.getDigest()), machine.saveState());
       }
       changedMachines.remove(machine);

@@ -305,6 +305,11 @@ public final class Root implements RootView, Effects.Host {
     return clock.toMonotonicMillis(entry.getDeadlineMs());
   }
 
+  @Override
+  public long toMonotonicMillis(long clockMillis) {
+    return clock.toMonotonicMillis(clockMillis);
+  }
+
   /** Reads a payload. The callbacks run even if the root has been closed. */
   @Override
   public void readPayload(

@@ -52,6 +52,9 @@ public interface RootView {
 
   long putNewRevision(RowKey key, Entry entry);
 
+  /** Returns the monotonic time at which the logical clock reaches {@code clockMillis}. */
+  long toMonotonicMillis(long clockMillis);
+
   default long getMonotonicMillis() {
     return getStorage().loop().getMonotonicMillis();
   }

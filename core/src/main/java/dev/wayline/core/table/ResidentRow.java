@@ -1,10 +1,12 @@
 package dev.wayline.core.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.core.proto.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable state of one resident row, so that a change costs one lookup. */
-final class ResidentRow {
+public final class ResidentRow {
   final RowKey key;
 
   /** Null once the row is removed. */
@@ -23,5 +25,10 @@ final class ResidentRow {
 
   ResidentRow(RowKey key) {
     this.key = key;
+  }
+
+  /** Returns the present entry of a row that has one. */
+  public Entry getEntry() {
+    return requireNonNull(entry);
   }
 }

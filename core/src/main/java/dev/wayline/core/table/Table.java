@@ -122,6 +122,19 @@ public final class Table {
     changeResident(getOrAddResident(key), entry);
   }
 
+  /**
+   * Returns a handle that spares {@link #replaceResident} the lookup, and is valid until the row is
+   * removed. An absent row must be stored at once.
+   */
+  public ResidentRow getResidentRow(RowKey key) {
+    return getOrAddResident(key);
+  }
+
+  /** A null {@code entry} removes the row. */
+  public void replaceResident(ResidentRow row, @Nullable Entry entry) {
+    changeResident(row, entry);
+  }
+
   public void removeResident(RowKey key) {
     ResidentRow row = residentRows.get(key);
     if (row != null) {

@@ -7,6 +7,7 @@ import dev.wayline.api.v1.State;
 import dev.wayline.core.index.NameLog;
 import dev.wayline.core.key.KeyReplies;
 import dev.wayline.core.key.KeyRow;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Payloads;
@@ -20,11 +21,16 @@ import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
 import dev.wayline.core.task.TaskRules.KeyAnswer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Lets the partitions of one root reach their tasks' keys, in that root or in any other. */
+/**
+ * Carries the messages of one root's partitions to their tasks' keys. A key of the same root gets
+ * an acquisition before the next commit, which then has both the lease and its claim. Each callback
+ * is a task of the root, and runs after the sending rule has returned.
+ */
 public final class KeyClient {
   private static final int ACQUIRE_TIMEOUT_MILLIS = 4000;
 
@@ -43,6 +49,25 @@ public final class KeyClient {
   public record KeyReply(Reply reply, long endMillis, @Nullable RowKey localKey) {
     /** Accompanies a plain message. */
     public static final KeyReply NO_KEY = new KeyReply(Reply.getDefaultInstance(), 0, null);
+
+    private static final KeyReply ONLY_LOADED =
+        new KeyReply(Reply.getDefaultInstance(), 0, RowKind.KEY.toKey());
+
+    /**
+     * Returns whether the answer has been committed, or else is part of this root's next commit.
+     */
+    public boolean isDurable() {
+      return localKey == null;
+    }
+
+    /** Returns whether a prefetch has only loaded the key, since a later lease costs no write. */
+    public boolean isOnlyLoaded() {
+      return equals(ONLY_LOADED);
+    }
+
+    public KeyReply withMaxEnd(long maxEndMillis) {
+      return new KeyReply(reply, Math.min(endMillis, maxEndMillis), localKey);
+    }
   }
 
   public KeyClient(Root root, CommandSender sender, TaskKeys localKeys, NameLog nameLog) {
@@ -53,13 +78,23 @@ public final class KeyClient {
     this.nameLog = nameLog;
   }
 
-  /** Acquires a key. The callback runs at once for a key of this root that is in memory. */
   public void acquireKey(String name, Command.AcquireTask request, Consumer<KeyReply> callback) {
-    RowKey rowKey = findLocalKey(name);
-    if (rowKey == null) {
-      acquireRemoteKey(name, request, callback);
-      return;
-    }
+    root.getEffects()
+        .sendLocalMessage(
+            () -> {
+              RowKey rowKey = findLocalKey(name);
+              if (rowKey == null) {
+                acquireRemoteKey(name, request, callback);
+              } else if (request.getPrefetchMs() > 0) {
+                loadLocalKey(rowKey, name, root.getScope().guardCallback(callback));
+              } else {
+                acquireLocalKey(rowKey, name, request, callback);
+              }
+            });
+  }
+
+  private void acquireLocalKey(
+      RowKey rowKey, String name, Command.AcquireTask request, Consumer<KeyReply> callback) {
     KeyRow.loadRow(
         root,
         rowKey,
@@ -81,25 +116,21 @@ public final class KeyClient {
 
   /** Starts to read a key of this root, so that its task can be claimed in the next commit. */
   public void prefetchKey(String name) {
-    var _ = tryLoadLocalKey(name, () -> {});
+    RowKey rowKey = findLocalKey(name);
+    if (rowKey != null) {
+      loadLocalKey(rowKey, name, _ -> {});
+    }
   }
 
-  /**
-   * Reads the row and the state of a key into the caches, and then runs {@code onDone}, also after
-   * a failure. Returns false if the key is in another root.
-   */
-  public boolean tryLoadLocalKey(String name, Runnable onDone) {
-    RowKey rowKey = findLocalKey(name);
-    if (rowKey == null) {
-      return false;
-    }
+  /** Reads the row and the state of a key into the caches. It also reports a failure as loaded. */
+  private void loadLocalKey(RowKey rowKey, String name, Consumer<KeyReply> callback) {
+    Runnable onDone = () -> callback.accept(KeyReply.ONLY_LOADED);
     KeyRow.loadRow(
         root,
         rowKey,
         name,
         key -> root.readPayload(key.getEntry().getPayload(), _ -> onDone.run(), _ -> onDone.run()),
         _ -> onDone.run());
-    return true;
   }
 
   /** Returns whether a lease of this root has ended since it was reported. */
@@ -127,38 +158,52 @@ public final class KeyClient {
 
   /** Ends a lease that will not be claimed. If that fails, {@link ClaimVerifier} ends it. */
   public void abandonKey(String name, TaskId task, KeyReply grant) {
-    KeyRow localKey = findHeldKey(grant);
-    if (localKey != null) {
-      root.getScope().runTask(() -> localKeys.cancelLease(localKey));
-    } else if (grant.localKey == null && grant.reply.getToken() != 0) {
+    if (grant.isDurable()) {
       Holder.Builder holder = Holder.newBuilder().setToken(grant.reply.getToken()).setTask(task);
-      sender.sendCommand(
-          sender.getKeyRoot(name),
-          Command.newBuilder().setKey(name).setAbandonTask(holder),
-          _ -> {});
+      queryKey(name, Command.newBuilder().setAbandonTask(holder), _ -> {});
+      return;
     }
+    root.getEffects()
+        .sendLocalMessage(
+            () -> {
+              KeyRow key = findHeldKey(grant);
+              if (key != null) {
+                localKeys.cancelLease(key);
+              }
+            });
   }
 
-  /** Sends a command to a key's owner. The callback runs even if the root has been closed. */
+  /** Sends a command to a key's owner. */
   public void queryKey(String name, Command.Builder command, Consumer<KeyReply> callback) {
     long sentMillis = root.getMonotonicMillis();
-    sender.sendCommand(
-        sender.getKeyRoot(name),
-        command.setKey(name),
-        reply -> callback.accept(new KeyReply(reply, sentMillis + reply.getValidForMs(), null)));
+    root.getEffects()
+        .sendCommand(
+            sender.getKeyRoot(name),
+            command.setKey(name),
+            reply ->
+                callback.accept(new KeyReply(reply, sentMillis + reply.getValidForMs(), null)));
   }
 
   private void acquireRemoteKey(
       String name, Command.AcquireTask request, Consumer<KeyReply> callback) {
+    if (request.getPrefetchMs() > 0) {
+      root.getCounters().incrementCounter(Counter.PREFETCHED_LEASES);
+    }
     boolean isLogged = nameLog.startAcquisition();
-    queryKey(
-        name,
+    long sentMillis = root.getMonotonicMillis();
+    sender.sendCommand(
+        sender.getKeyRoot(name),
         Command.newBuilder()
+            .setKey(name)
             .setAcquireTask(isLogged ? request.toBuilder().setHasNameLog(true).build() : request)
             .setTimeoutMs(ACQUIRE_TIMEOUT_MILLIS),
-        grant -> {
-          nameLog.finishAcquisition(name, isLogged, grant.reply());
-          callback.accept(grant);
+        reply -> {
+          nameLog.finishAcquisition(name, isLogged, reply);
+          KeyReply grant = new KeyReply(reply, sentMillis + reply.getValidForMs(), null);
+          if (root.getScope().isClosed() && reply.getToken() != 0) {
+            abandonKey(name, request.getLease().getTask(), grant);
+          }
+          root.getScope().runTask(() -> callback.accept(grant));
         });
   }
 

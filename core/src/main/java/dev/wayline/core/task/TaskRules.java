@@ -9,7 +9,6 @@ import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.NackReason;
-import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.TaskResult;
 import org.jspecify.annotations.Nullable;
@@ -103,23 +102,21 @@ public final class TaskRules {
     return !existing.hasTask() || !(isExpiry || existing.getCompleted());
   }
 
-  /** The keys are compared because an uncommitted task's sequence number can be issued again. */
-  public static ResultEffect getEffect(QueuedMessage task, TaskResult result) {
-    if (!task.getKey().equals(result.getKey())) {
+  /**
+   * The keys are compared because an uncommitted task's sequence number can be issued again.
+   *
+   * @param deliveredToken that of the task's delivery, or 0 if it is not in flight
+   */
+  public static ResultEffect getEffect(String taskKey, long deliveredToken, TaskResult result) {
+    if (!taskKey.equals(result.getKey())) {
       return ResultEffect.NONE;
     }
     if (result.getCompleted()) {
       return ResultEffect.COMPLETE;
     }
-    return isDelivery(task, result.getKey(), result.getToken())
+    return deliveredToken != 0 && deliveredToken == result.getToken()
         ? ResultEffect.END_DELIVERY
         : ResultEffect.NONE;
-  }
-
-  public static boolean isDelivery(QueuedMessage task, String key, long token) {
-    return task.getStatus() == QueuedMessage.Status.IN_FLIGHT
-        && task.getToken() == token
-        && task.getKey().equals(key);
   }
 
   /**

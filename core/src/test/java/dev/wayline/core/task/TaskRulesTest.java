@@ -86,7 +86,7 @@ class TaskRulesTest {
     // Term 1 resumes. The key is free, but answers with the completion, for any token.
     assertThat(acquireKey(delayed)).isEqualTo(KeyAnswer.RESULT);
     assertThat(checkLease(9)).isEqualTo(KeyAnswer.RESULT);
-    assertThat(TaskRules.getEffect(task, result)).isEqualTo(ResultEffect.COMPLETE);
+    assertThat(getEffect(result)).isEqualTo(ResultEffect.COMPLETE);
     assertThat(TaskRules.replacesResult(result, false)).isFalse();
   }
 
@@ -95,13 +95,13 @@ class TaskRulesTest {
     acquireKey(createAcquisition(1, 1));
     claimTask();
     TaskResult nack = endLease(NACK).getResult();
-    assertThat(TaskRules.getEffect(task, nack)).isEqualTo(ResultEffect.END_DELIVERY);
+    assertThat(getEffect(nack)).isEqualTo(ResultEffect.END_DELIVERY);
     task = task.toBuilder().setStatus(QueuedMessage.Status.QUEUED).build();
     // The partition's reply is lost, so the key repeats the result, before and after a redelivery.
-    assertThat(TaskRules.getEffect(task, nack)).isEqualTo(ResultEffect.NONE);
+    assertThat(getEffect(nack)).isEqualTo(ResultEffect.NONE);
     assertThat(acquireKey(createAcquisition(1, 2))).isEqualTo(KeyAnswer.GRANT);
     claimTask();
-    assertThat(TaskRules.getEffect(task, nack)).isEqualTo(ResultEffect.NONE);
+    assertThat(getEffect(nack)).isEqualTo(ResultEffect.NONE);
     // The completion replaces the result that the key still stores.
     endLease(COMPLETE);
     assertThat(result.getCompleted()).isTrue();
@@ -134,9 +134,8 @@ class TaskRulesTest {
     // Term 2 gives the sequence number to a task of another key, which also gets token 1.
     task = task.toBuilder().setKey("other").build();
     claimTask();
-    assertThat(TaskRules.isDelivery(task, "key", 1)).isFalse();
-    assertThat(TaskRules.getEffect(task, endLease(COMPLETE).getResult()))
-        .isEqualTo(ResultEffect.NONE);
+
+    assertThat(getEffect(endLease(COMPLETE).getResult())).isEqualTo(ResultEffect.NONE);
   }
 
   private AcquireTask createAcquisition(long term, long number) {
@@ -175,5 +174,10 @@ class TaskRulesTest {
     }
     key = key.toBuilder().clearLease().build();
     return taskResult;
+  }
+
+  private ResultEffect getEffect(TaskResult taskResult) {
+    boolean isInFlight = task.getStatus() == QueuedMessage.Status.IN_FLIGHT;
+    return TaskRules.getEffect(task.getKey(), isInFlight ? task.getToken() : 0, taskResult);
   }
 }

@@ -2,10 +2,9 @@ package dev.wayline.core.queue.admin;
 
 import com.google.common.collect.Comparators;
 import dev.wayline.core.group.GroupEvent;
-import dev.wayline.core.proto.Entry;
+import dev.wayline.core.queue.delivery.DeliveryRow;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.PagedScan;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
@@ -37,14 +36,14 @@ public final class CancelCleaner extends PagedScan {
 
   @Override
   protected void startRun() {
-    for (Entry delivery : partition.listDeliveries()) {
-      if (!MessageRules.isInFlight(delivery)
-          && partition.groups.isCancelled(delivery)
+    for (DeliveryRow delivery : scheduler.deliveries.listRows()) {
+      if (!delivery.isInFlight()
+          && partition.groups.isCancelled(delivery.getContent())
           && scheduler.tryRemoveDelivery(delivery)) {
         partition.effects.requestCommit();
       }
     }
-    if (partition.groups.countCancelledMessages() > partition.countCancelledDeliveries()) {
+    if (partition.groups.countCancelledMessages() > scheduler.deliveries.countCancelled()) {
       super.startRun();
     } else {
       finishRun();

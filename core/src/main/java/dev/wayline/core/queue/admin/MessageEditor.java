@@ -9,8 +9,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageId;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.RequestKey;
-import dev.wayline.core.queue.delivery.Claimer;
-import dev.wayline.core.queue.delivery.ConsumerQueue;
+import dev.wayline.core.queue.delivery.DeliveryRow;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
@@ -42,7 +41,7 @@ public final class MessageEditor {
   private final RootView root;
   private final Effects effects;
   private final DeliveryScheduler scheduler;
-  private final Claimer claimer;
+
   private final Outbox outbox;
   private final IntSupplier moveIndexLimit;
   private final Map<EditKey, Edit> edits = new HashMap<>(0);
@@ -51,12 +50,12 @@ public final class MessageEditor {
 
   /** {@code moveIndexLimit} is above the index of every partition to which messages have moved. */
   public MessageEditor(
-      Partition partition, ConsumerQueue consumers, Outbox outbox, IntSupplier moveIndexLimit) {
+      Partition partition, DeliveryScheduler scheduler, Outbox outbox, IntSupplier moveIndexLimit) {
     this.partition = partition;
     this.root = partition.root;
     this.effects = root.getEffects();
-    this.scheduler = consumers.scheduler;
-    this.claimer = consumers.claimer;
+    this.scheduler = scheduler;
+
     this.outbox = outbox;
     this.moveIndexLimit = moveIndexLimit;
   }
@@ -143,10 +142,8 @@ public final class MessageEditor {
     @Override
     public void onRowsFound(List<Row> rows) {
       boolean isDeletion = calls.getFirst().getCommand().hasDeleteMessages();
-      if (isDeletion
-          && !listDeliveries().stream()
-              .filter(MessageRules::isBatch)
-              .allMatch(scheduler::trySplitBatch)) {
+      if (isDeletion && !listDeliveries().stream().allMatch(scheduler::trySplitBatch)) {
+
         effects.scheduleTask(CLAIM_WAIT_MILLIS, finder::resume);
         return;
       }
@@ -182,18 +179,18 @@ public final class MessageEditor {
           deletedIds.addAll(idsByIndex.values());
         }
       }
-      for (Entry delivery : listDeliveries()) {
+      for (DeliveryRow delivery : listDeliveries()) {
         if (scheduler.tryRemoveDelivery(delivery, deletionEvent)) {
-          claimer.releaseRetainedLeases();
-          deletedIds.addAll(findIds(delivery).values());
+
+          deletedIds.addAll(findIds(delivery.getContent()).values());
         }
       }
       return deletedIds;
     }
 
-    private List<Entry> listDeliveries() {
-      return partition.listDeliveries().stream()
-          .filter(entry -> !findIds(entry).isEmpty())
+    private List<DeliveryRow> listDeliveries() {
+      return scheduler.deliveries.listRows().stream()
+          .filter(row -> !findIds(row.getContent()).isEmpty())
           .toList();
     }
 

@@ -82,7 +82,7 @@ final class MessageFinder {
     startWallMillis = partition.getClusterTimeMillis();
     maxSequence = partition.getState().getLastSequence();
     position = partition.getSubqueuePrefix();
-    partition.listDeliveries().forEach(this::tryRecordIds);
+    scheduler.deliveries.listEntries().forEach(this::tryRecordIds);
     partition.rowObservers.add(observer);
   }
 

@@ -5,12 +5,12 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.delivery.ConsumerQueue;
+import dev.wayline.core.queue.delivery.DeliveryRow;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
@@ -55,7 +55,7 @@ public final class PartitionAdministration {
     this.outbox = outbox;
     this.applyPendingChanges = applyPendingChanges;
     cleaner = new PurgeCleaner(partition);
-    editor = new MessageEditor(partition, consumers, outbox, this::getMoveIndexLimit);
+    editor = new MessageEditor(partition, scheduler, outbox, this::getMoveIndexLimit);
   }
 
   public void applyCall(CallView call) {
@@ -87,7 +87,7 @@ public final class PartitionAdministration {
   public boolean isEmpty() {
     applyPendingChanges.run();
 
-    return partition.getDeliveryCount()
+    return scheduler.deliveries.getMessageCount()
             + scheduler.countStored()
             + outbox.countMoving(partition.getReference().getHigh())
             + outbox.countOutgoing(partition.getReference().getHigh())
@@ -112,7 +112,7 @@ public final class PartitionAdministration {
         Longs.min(
             subqueues.getFirstReadyWallMillis(),
             scheduler.blocked.getFirstReadyWallMillis(),
-            partition.getFirstReadyWallMillis());
+            scheduler.deliveries.getFirstReadyWallMillis());
     long delayedArrivalCount = subqueues.sequencer.getDelayedArrivalCount();
     return GetQueueResponse.newBuilder()
         .setQueue(partition.getQueue().getName())
@@ -121,11 +121,11 @@ public final class PartitionAdministration {
         .setReadyCount(
             subqueues.countReady()
                 + scheduler.countWaitingForKeys()
-                + partition.getDeliveryCount()
-                - partition.getInFlightCount()
+                + scheduler.deliveries.getMessageCount()
+                - scheduler.deliveries.getInFlightCount()
                 - delayedArrivalCount)
         .setBlockedCount(scheduler.countBlocked())
-        .setInFlightCount(partition.getInFlightCount())
+        .setInFlightCount(scheduler.deliveries.getInFlightCount())
         .setDelayedCount(subqueues.countDelayed() + delayedArrivalCount)
         .setDeadCount(subqueues.countDead())
         .setOutgoingCount(outbox.countOutgoing(partition.getReference().getHigh()))
@@ -260,15 +260,15 @@ public final class PartitionAdministration {
   }
 
   private long purgeMessages() {
-    consumers.claimer.releaseRetainedLeases();
+
     long count = scheduler.clearSubqueues();
-    for (Entry message : partition.listDeliveries()) {
-      if (scheduler.tryRemoveDelivery(message)) {
-        count += MessageRules.countMessages(message);
+    for (DeliveryRow row : scheduler.deliveries.listRows()) {
+      if (scheduler.tryRemoveDelivery(row)) {
+        count += MessageRules.countMessages(row.getContent());
       }
     }
     scheduler.locks.releaseAllLocks();
-    partition.groups.countPurge(partition.listDeliveries());
+    partition.groups.countPurge(scheduler.deliveries.listEntries());
     cleaner.startIfNeeded();
     return count;
   }

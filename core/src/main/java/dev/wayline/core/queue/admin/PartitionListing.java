@@ -117,12 +117,13 @@ public final class PartitionListing {
         switch (filter.getState()) {
           case DELAYED -> subqueues.countDelayed();
           case BLOCKED -> scheduler.countBlocked();
-          case IN_FLIGHT -> partition.getInFlightCount();
+          case IN_FLIGHT -> scheduler.deliveries.getInFlightCount();
           case DEAD -> subqueues.countDead();
           default ->
               subqueues.countReady()
                   + (scheduler.countWaitingForKeys() - scheduler.countBlocked())
-                  + (partition.getDeliveryCount() - partition.getInFlightCount());
+                  + (scheduler.deliveries.getMessageCount()
+                      - scheduler.deliveries.getInFlightCount());
         };
     // The count of due messages lags behind the clock.
     return Math.max(count, RowRange.findNext(listRanges(), subqueuePrefix).isPresent() ? 1 : 0);
@@ -204,7 +205,7 @@ public final class PartitionListing {
     if (!listsInFlight && filter.getState() != MessageFilter.State.READY) {
       return;
     }
-    for (Entry delivery : partition.listDeliveries()) {
+    for (Entry delivery : scheduler.deliveries.listEntries()) {
       if (MessageRules.isInFlight(delivery) != listsInFlight) {
         continue;
       }

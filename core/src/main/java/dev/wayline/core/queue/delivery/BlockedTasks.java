@@ -179,7 +179,7 @@ public final class BlockedTasks {
     return key != null && key.isPromoted;
   }
 
-  public void lockKey(Entry task) {
+  void lockKey(Entry task) {
     lockKey(task.getMessage().getKey(), task.getMessage().getSequence());
   }
 
@@ -188,7 +188,7 @@ public final class BlockedTasks {
   }
 
   /** Gives the key to the task with {@code sequence}, unless another one has it. */
-  public void lockKey(String name, long sequence) {
+  void lockKey(String name, long sequence) {
     BusyKey key = keysByName.computeIfAbsent(name, BusyKey::new);
     if (key.state != State.LOCKED) {
       setState(key, State.LOCKED);

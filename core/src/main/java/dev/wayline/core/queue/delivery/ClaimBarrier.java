@@ -7,21 +7,23 @@ package dev.wayline.core.queue.delivery;
  */
 final class ClaimBarrier {
   private final Claimer claimer;
+  private final KeyAcquirer acquirer;
 
   // The claimer's counts when the backlog was seen to be empty.
-  private long batchCount;
+  private long claimCount;
   private long returnCount = -1;
 
-  ClaimBarrier(Claimer claimer) {
+  ClaimBarrier(Claimer claimer, KeyAcquirer acquirer) {
+    this.acquirer = acquirer;
     this.claimer = claimer;
   }
 
   /** Returns whether every message that was ready before the first invocation has been claimed. */
   boolean tryPass(boolean isBacklogEmpty) {
-    if (isBacklogEmpty && returnCount != claimer.getReturnCount()) {
-      batchCount = claimer.getBatchCount();
-      returnCount = claimer.getReturnCount();
+    if (isBacklogEmpty && returnCount != acquirer.getReturnCount()) {
+      claimCount = claimer.getClaimCount();
+      returnCount = acquirer.getReturnCount();
     }
-    return isBacklogEmpty && !claimer.hasOpenBatchAmong(batchCount);
+    return isBacklogEmpty && !claimer.hasOpenClaimAmong(claimCount);
   }
 }

@@ -1,70 +1,51 @@
 package dev.wayline.core.queue.delivery;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import dev.wayline.api.v1.Failure;
-import dev.wayline.api.v1.FailureCode;
-import dev.wayline.core.async.Join;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.queue.delivery.ClaimRules.Block;
-import dev.wayline.core.queue.delivery.ClaimRules.Claim;
-import dev.wayline.core.queue.delivery.ClaimRules.Decision;
-import dev.wayline.core.queue.delivery.ClaimRules.Drop;
-import dev.wayline.core.queue.delivery.ClaimRules.RetryLater;
-import dev.wayline.core.queue.delivery.ClaimRules.RetryNow;
+import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.queue.storage.Subqueue;
 import dev.wayline.core.queue.storage.TakenMessage;
 import dev.wayline.core.runtime.CallView;
-import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives messages to a dequeue call: it acquires the keys of the tasks among them, and then claims
- * what {@link ClaimRules} permits.
- *
- * <p>While a key is being acquired, its task can be purged or completed, the call can time out or
- * be answered through a retry, and the root can be closed. So the row and the request record are
- * read again afterwards, and a lease that leads to no claim is abandoned or retained.
+ * Gives selected messages to a dequeue call, once the keys of the tasks among them have answered.
+ * Meanwhile a task can be purged or completed, and the call can time out or be answered through a
+ * retry, so each row and the request record are checked only then.
  */
 public final class Claimer {
   /** Bounds the time for which the acquisitions of a {@code next} delay its call's reply. */
   private static final long NEXT_TIMEOUT_MILLIS = 300;
 
-  /** How long a message that could not be read waits, so that it takes few turns from others. */
-  private static final int UNREADABLE_DELAY_MILLIS = 5000;
-
-  final Prefetcher prefetcher;
   private final Partition partition;
   private final RootView root;
-  private final Effects effects;
   private final KeyClient keys;
   private final KeyAcquirer acquirer;
   private final DeliveryScheduler scheduler;
-  private final SpeculativeDequeues speculations;
+  private final DeliveryTable deliveries;
+  private final Settlement settlement;
   private final Listener listener;
 
-  /** The calls for which keys are being acquired, with the ascending indexes of their batches. */
-  private final SequencedMap<CallView, Long> acquiringCalls = new LinkedHashMap<>(0);
+  /** In the order of their indexes. */
+  private final SequencedSet<Claim> openClaims = new LinkedHashSet<>(0);
 
-  private long batchCount;
-  private long returnCount;
+  private long claimCount;
 
   /** Is told how an attempt has ended. */
-  interface Listener extends Subqueue.Listener {
+  interface Listener {
     void onClaimed(CallView call);
 
-    void onNothingClaimed(CallView call);
-
-    void onClaimFailure(CallView call, Failure failure);
+    /** {@code failure} is that of a key, if one has failed. */
+    void onNothingClaimed(CallView call, @Nullable Failure failure);
 
     /** The attempt goes on, but the {@code next} in {@code call} must be answered now. */
     void onNextTimeout(CallView call);
@@ -73,260 +54,192 @@ public final class Claimer {
     boolean hasSpareConsumers();
   }
 
-  private record Candidate(TakenMessage message, KeyReply grant) {}
+  /** One attempt to give {@code rows} to {@code call}. */
+  private final class Claim {
+    final CallView call;
+    final List<DeliveryRow> rows;
+    final long index = claimCount++;
+
+    /** The open acquisitions, and a staged item. */
+    int pendingCount;
+
+    Claim(CallView call, List<DeliveryRow> rows) {
+      this.call = call;
+      this.rows = rows;
+    }
+
+    void finishStep() {
+      if (--pendingCount == 0) {
+        openClaims.remove(this);
+        finishClaim(call, rows);
+      }
+    }
+  }
+
+  /**
+   * A task whose key is acquired while its item is written.
+   *
+   * @param onWriteEnded must run once the row is published, or never will be
+   */
+  public record StagedTask(DeliveryRow row, Runnable onWriteEnded) {}
 
   Claimer(
       Partition partition,
       KeyClient keys,
       DeliveryScheduler scheduler,
-      SpeculativeDequeues speculations,
+      KeyAcquirer acquirer,
+      Settlement settlement,
       Listener listener) {
     this.partition = partition;
     this.root = partition.root;
-    this.effects = root.getEffects();
     this.keys = keys;
-    this.acquirer = new KeyAcquirer(partition, keys);
+    this.acquirer = acquirer;
     this.scheduler = scheduler;
-    this.speculations = speculations;
+    this.deliveries = scheduler.deliveries;
+    this.settlement = settlement;
     this.listener = listener;
-    this.prefetcher = new Prefetcher(partition, keys, acquirer, scheduler, this::finishPrefetch);
-  }
-
-  /** Returns whether the newest task's key was in another root. */
-  public boolean hasRemoteKeys() {
-    return acquirer.hasRemoteKeys();
-  }
-
-  /** Returns whether further deliveries must wait for the acquisitions in progress. */
-  public boolean isThrottled() {
-    return acquirer.isThrottled() && !scheduler.isNextMessageReturned();
   }
 
   boolean isIdle() {
-    return acquirer.isIdle() && prefetcher.getOpenCount() == 0;
-  }
-
-  /**
-   * Returns the number of tasks that no call has taken, and that will soon return to the backlog.
-   */
-  int countPending() {
-    return prefetcher.getOpenCount() + scheduler.getDelayedReturnCount();
+    return openClaims.isEmpty() && acquirer.isIdle();
   }
 
   /** Returns whether messages will return to the backlog, because their call can claim nothing. */
   boolean hasAbandonedMessages() {
-    return acquiringCalls.keySet().stream().anyMatch(call -> !root.getDeduplicator().isNew(call));
+    return Iterables.any(openClaims, claim -> !root.getDeduplicator().isNew(claim.call));
   }
 
   /**
    * Returns whether messages have been taken for another attempt of the request in {@code call}.
    */
   boolean isAcquiringFor(CallView call) {
-    long requestHash = call.getCommand().getRequest().getHigh();
-    return acquiringCalls.keySet().stream()
-        .anyMatch(other -> other.getCommand().getRequest().getHigh() == requestHash);
+    return Iterables.any(
+        openClaims, claim -> Waiters.getRequestHash(claim.call) == Waiters.getRequestHash(call));
   }
 
-  long getBatchCount() {
-    return batchCount;
+  long getClaimCount() {
+    return claimCount;
   }
 
-  /** Returns whether any of the first {@code count} batches still waits for its keys. */
-  boolean hasOpenBatchAmong(long count) {
-    return !acquiringCalls.isEmpty() && acquiringCalls.sequencedValues().getFirst() < count;
-  }
-
-  /** Returns a number that rises whenever a taken message becomes ready again without a claim. */
-  long getReturnCount() {
-    return returnCount;
-  }
-
-  /** Returns whether a message is delayed only because the store did not return its content. */
-  boolean hasUnavailableMessages() {
-    return partition.getClusterTimeMillis() < partition.getState().getUnavailableUntilWallMs();
-  }
-
-  public void releaseRetainedLeases() {
-    acquirer.releaseRetainedLeases();
-  }
-
-  void releaseRetainedLease(long sequence) {
-    acquirer.releaseLease(sequence);
-  }
-
-  public void verifyClaim(CallView call) {
-    acquirer.verifyClaim(call);
+  /** Returns whether any of the first {@code count} claims still waits for its keys. */
+  boolean hasOpenClaimAmong(long count) {
+    return !openClaims.isEmpty() && openClaims.getFirst().index < count;
   }
 
   /**
-   * Starts to acquire the keys of {@code messages} for a request that has no record.
-   *
-   * @return a function to run once the messages are deliveries, or never will be
+   * Claims {@code rows} for a request without a record. Returns false if keys must answer first.
    */
-  public Runnable startDelivery(CallView call, List<TakenMessage> messages) {
-    effects.clearWaitListener(call);
-    acquiringCalls.put(call, batchCount++);
-    List<Candidate> candidates = new ArrayList<>(messages.size());
-    Runnable finish =
-        Join.afterTwoCalls(
-            () -> {
-              acquiringCalls.remove(call);
-              candidates.forEach(each -> acquirer.closeClaim(each.message));
-              if (partition.effects.isClosed()) {
-                candidates.forEach(each -> acquirer.abandonKey(each.message, each.grant));
-              }
-              partition.effects.runTask(() -> finishDelivery(call, candidates));
-            });
-    Join.<TakenMessage, Candidate>runAll(
-        messages,
-        (message, onCandidate, _) ->
-            acquirer.acquireKey(
-                call.getCommand().getDequeue(),
-                message,
-                grant -> onCandidate.accept(new Candidate(message, grant))),
-        results -> {
-          candidates.addAll(results);
-          finish.run();
-        },
-        _ -> {});
-    if (candidates.isEmpty() && call.getCommand().getDequeue().getIsNext()) {
-      effects.scheduleTask(
+  boolean tryClaimNow(CallView call, List<DeliveryRow> rows) {
+    Claim claim = new Claim(call, rows);
+    startClaim(claim);
+    return claim.pendingCount == 0;
+  }
+
+  public StagedTask startStagedClaim(CallView call, TakenMessage task) {
+    DeliveryRow row = deliveries.addStagedRow(task);
+    scheduler.blocked.lockKey(row.key, row.sequence);
+    Claim claim = new Claim(call, List.of(row));
+    claim.pendingCount++;
+    startClaim(claim);
+    return new StagedTask(
+        row,
+        () -> {
+          if (row.isStaged) {
+            deliveries.removeRow(row);
+            scheduler.blocked.unlockKey(row.key, row.sequence);
+          }
+          claim.finishStep();
+        });
+  }
+
+  private void startClaim(Claim claim) {
+    Command.Dequeue dequeue = claim.call.getCommand().getDequeue();
+    partition.effects.clearWaitListener(claim.call);
+    for (DeliveryRow row : claim.rows) {
+      if (!acquirer.tryUseGrant(row, dequeue)) {
+        claim.pendingCount++;
+        acquirer.acquireKey(row, dequeue, claim::finishStep);
+      }
+    }
+    if (claim.pendingCount == 0) {
+      finishClaim(claim.call, claim.rows);
+      return;
+    }
+    openClaims.add(claim);
+    if (dequeue.getIsNext()) {
+      // Most keys answer before this message, and then need no timer.
+      partition.effects.sendLocalMessage(() -> limitWait(claim));
+    }
+  }
+
+  private void limitWait(Claim claim) {
+    if (claim.pendingCount > 0) {
+      partition.effects.scheduleTask(
           NEXT_TIMEOUT_MILLIS,
           () -> {
-            if (candidates.isEmpty()) {
-              listener.onNextTimeout(call);
+            if (claim.pendingCount > 0) {
+              listener.onNextTimeout(claim.call);
             }
           });
     }
-    return finish;
   }
 
-  private void finishPrefetch(Command.Dequeue dequeue, TakenMessage task, KeyReply grant) {
-    Candidate candidate = new Candidate(task, grant);
-    if (resolveCandidate(candidate) instanceof Claim) {
-      returnWithLease(dequeue, candidate);
-    } else {
-      listener.onMessagesReady();
-    }
-  }
-
-  private void returnWithLease(Command.Dequeue dequeue, Candidate candidate) {
-    returnCount++;
-    acquirer.retainLease(dequeue, candidate.message, candidate.grant);
-    scheduler.returnDelivery(candidate.message);
-  }
-
-  private void finishDelivery(CallView call, List<Candidate> candidates) {
-    List<Candidate> claimable = new ArrayList<>(candidates.size());
+  private void finishClaim(CallView call, List<DeliveryRow> rows) {
+    List<DeliveryRow> claimable = new ArrayList<>(rows.size());
+    int messageCount = 0;
     Failure failure = null;
     boolean hasHeldKey = false;
-    for (Candidate candidate : candidates) {
-      switch (resolveCandidate(candidate)) {
-        case Claim(Entry row) ->
-            claimable.add(
-                new Candidate(
-                    candidate.message.withContent(row, candidate.message.body()), candidate.grant));
-        case Block _ -> hasHeldKey = true;
-        case RetryLater later -> failure = later.failure() == null ? failure : later.failure();
-        case RetryNow _, Drop _ -> {}
+    for (DeliveryRow row : rows) {
+      Reply keyReply = row.grant.reply();
+      switch (acquirer.resolveGrant(row)) {
+        case CLAIM -> {
+          claimable.add(row);
+          messageCount += row.messageCount;
+        }
+        case BLOCK -> hasHeldKey = true;
+        case RETRY_LATER -> failure = keyReply.hasFailure() ? keyReply.getFailure() : failure;
+        case RETRY_NOW, DROP -> {}
       }
     }
     scheduler.recordAttempt(claimable.isEmpty() && hasHeldKey);
-    DequeueReply reply = new DequeueReply(partition, keys, call);
-    reply.setUnreadableHandler(this::postponeUnreadable);
-    if (!claimable.isEmpty()
-        && scheduler.limit.mayClaim(
-            Lists.transform(claimable, candidate -> candidate.message.entry()))
+    if (messageCount > 0
+        && scheduler.limit.mayClaim(messageCount)
         && root.getDeduplicator().isNew(call)
-        && root.getDeduplicator().applyOnce(call, () -> claimMessages(call, claimable, reply))
-            != null) {
-      reply.sendAfterCommit();
+        && root.getDeduplicator().applyOnce(call, () -> claimRows(call, claimable)) != null) {
       listener.onClaimed(call);
-      return;
-    }
-    claimable.forEach(candidate -> returnWithLease(call.getCommand().getDequeue(), candidate));
-    if (failure != null) {
-      listener.onClaimFailure(call, failure);
     } else {
-      listener.onNothingClaimed(call);
+      claimable.forEach(acquirer::returnWithLease);
+      listener.onNothingClaimed(call, failure);
     }
   }
 
-  private void postponeUnreadable(Entry delivery, Failure failure) {
-    if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
-      speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
-    } else {
-      speculations.withdrawDelivery(delivery, UNREADABLE_DELAY_MILLIS);
-      partition
-          .editState()
-          .setUnavailableUntilWallMs(partition.getClusterTimeMillis() + UNREADABLE_DELAY_MILLIS);
+  private Outcome claimRows(CallView call, List<DeliveryRow> rows) {
+    Command.Dequeue dequeue = call.getCommand().getDequeue();
+    long deadlineMillis = root.getClockMillis() + dequeue.getVisibilityMs();
+    for (DeliveryRow row : rows) {
+      // The end of a lease that shares this root's commits arrives unasked, so it needs no probe.
+      row.startAttempt(
+          row.isTask() ? row.grant.reply().getToken() : drawPlainToken(),
+          root.getDeliveryNonce(),
+          row.grant.isDurable() ? deadlineMillis : 0);
     }
-  }
-
-  /** Returns the decision on {@code candidate}, and performs it unless it is a {@link Claim}. */
-  private Decision resolveCandidate(Candidate candidate) {
-    TakenMessage message = candidate.message;
-    Entry cancelled =
-        partition.groups.isCancelled(message.entry())
-            ? partition.findDelivery(message.getSequence())
-            : null;
-    if (cancelled != null && scheduler.tryRemoveDelivery(cancelled)) {
-      effects.requestCommit();
-    }
-    Decision decision =
-        ClaimRules.decideClaim(
-            partition.findDelivery(message.getSequence()),
-            candidate.grant.reply(),
-            keys.hasEnded(candidate.grant));
-    switch (decision) {
-      case Claim _ -> {
-        return decision;
-      }
-      case Block(Entry row) -> {
-        scheduler.refundCredits(message);
-        partition.replaceDelivery(row, null);
-        scheduler.blocked.addRefused(row, candidate.grant.reply().getIsReserved());
-      }
-      case RetryNow _ -> {
-        returnCount++;
-        scheduler.returnDelivery(message);
-      }
-      case RetryLater _ -> {
-        returnCount++;
-        scheduler.returnDeliveryLater(message);
-      }
-      case Drop _ -> scheduler.blocked.unlockKey(message.entry());
-    }
-    acquirer.abandonKey(message, candidate.grant);
-    return decision;
-  }
-
-  private Outcome claimMessages(CallView call, List<Candidate> candidates, DequeueReply reply) {
-    long deadlineMillis = root.getClockMillis() + call.getCommand().getDequeue().getVisibilityMs();
-    Outcome receiptOptions =
-        Outcome.newBuilder()
-            .setSkipsNext(shouldSkipNext(candidates))
+    Outcome outcome =
+        ClaimRules.encodeDeliveries(rows)
+            .setSkipsNext(shouldSkipNext(rows))
             .setHasQueueDigests(true)
             .build();
-    reply.setReceiptOptions(receiptOptions);
-    List<Entry> claimedRows = new ArrayList<>(candidates.size());
-    for (Candidate candidate : candidates) {
-      TakenMessage message = candidate.message;
-      // A key of this root reports the end of its lease in the same commit, so it is never asked.
-      Entry claimed =
-          MessageRules.claimMessage(
-              message.entry(),
-              MessageRules.isTask(message.entry())
-                  ? candidate.grant.reply().getToken()
-                  : drawPlainToken(),
-              root.getDeliveryNonce(),
-              candidate.grant.localKey() == null ? deadlineMillis : 0);
-      partition.replaceDelivery(message.entry(), claimed);
-      reply.addClaimed(claimed, message.body(), candidate.grant);
-      claimedRows.add(claimed);
+    DequeueReply reply =
+        new DequeueReply(
+            partition, keys, deliveries, call, outcome, settlement::postponeUnreadable);
+    for (DeliveryRow row : rows) {
+      KeyReply grant = row.grant;
+      deliveries.setState(row, DeliveryState.UNSENT);
+      deliveries.markChanged(row);
+      reply.addDelivery(row, grant);
     }
-    prefetcher.recordDemand(call.getCommand().getDequeue(), claimedRows);
-    return receiptOptions.toBuilder().mergeFrom(ClaimRules.encodeDeliveries(claimedRows)).build();
+    reply.sendAfterCommit();
+    acquirer.recordDemand(dequeue, rows);
+    return outcome;
   }
 
   /** Below feature level 4, a plain message's nonce is its token, which 0.4.0 does not read. */
@@ -334,10 +247,15 @@ public final class Claimer {
     return root.getDeliveryNonce() != 0 ? 0 : root.getRandom().nextLong(1, 1L << 49);
   }
 
-  /** A {@code next} is empty among idle consumers, unless its completion is in the same root. */
-  private boolean shouldSkipNext(List<Candidate> candidates) {
-    return listener.hasSpareConsumers()
-        && candidates.stream().anyMatch(candidate -> MessageRules.isTask(candidate.message.entry()))
-        && candidates.stream().allMatch(candidate -> candidate.grant.localKey() == null);
+  /** A {@code next} is empty among idle consumers, unless it can share its completion's commit. */
+  private boolean shouldSkipNext(List<DeliveryRow> rows) {
+    boolean hasTask = false;
+    for (DeliveryRow row : rows) {
+      if (!row.grant.isDurable()) {
+        return false;
+      }
+      hasTask |= row.isTask();
+    }
+    return hasTask && listener.hasSpareConsumers();
   }
 }

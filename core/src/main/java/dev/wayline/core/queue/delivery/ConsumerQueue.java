@@ -8,7 +8,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Transfer;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
-import dev.wayline.core.queue.storage.TakenMessage;
+import dev.wayline.core.queue.storage.Subqueue;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
@@ -21,23 +21,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The dequeue calls that wait on a partition, with no store request until they end. Messages are
  * matched to them when a commit is prepared, which delays no reply and fills each batch. Only tasks
- * whose keys are in other roots are matched at once, so that their acquisitions overlap that
- * commit.
+ * whose leases take commits of their own are matched at once, so that their acquisitions overlap
+ * that commit.
  */
-public final class ConsumerQueue implements Claimer.Listener {
+public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener {
   private static final long PAUSE_MILLIS = 20;
 
   /** A consumer that waits this long for the acquisition window shows a sustained overload. */
   private static final long SATURATION_MILLIS = 2000;
 
   public final DeliveryScheduler scheduler;
+  public final KeyAcquirer acquirer;
   public final Claimer claimer;
+  public final Settlement settlement;
   final PriorityCounts priorities;
-  private final Prefetcher prefetcher;
+  private final DeliveryTable deliveries;
   private final DequeueResponder responder;
   public final EmptyDequeues empties;
 
-  private final SpeculativeDequeues speculations;
+  public final SpeculativeDequeues speculations;
   private final Partition partition;
   private final RootView root;
   private final Effects effects;
@@ -59,30 +61,30 @@ public final class ConsumerQueue implements Claimer.Listener {
 
   private boolean isPaused;
 
-  public ConsumerQueue(
-      Partition partition,
-      KeyClient keys,
-      SpeculativeDequeues speculations,
-      Outbox outbox,
-      Runnable onLoadChange) {
+  public ConsumerQueue(Partition partition, KeyClient keys, Outbox outbox, Runnable onLoadChange) {
 
     this.partition = partition;
     this.root = partition.root;
     this.effects = root.getEffects();
     this.onLoadChange = onLoadChange;
-    scheduler = new DeliveryScheduler(partition, this, this::releaseRetainedLease);
-    priorities = new PriorityCounts(partition, scheduler);
-    this.speculations = speculations;
-    claimer = new Claimer(partition, keys, scheduler, speculations, this);
-    prefetcher = claimer.prefetcher;
-    responder = new DequeueResponder(partition, keys);
+    scheduler = new DeliveryScheduler(partition, keys, this);
+    deliveries = scheduler.deliveries;
+    priorities = new PriorityCounts(scheduler);
+    speculations = new SpeculativeDequeues(partition, deliveries);
+    settlement = new Settlement(partition, keys, scheduler, outbox);
+    acquirer = new KeyAcquirer(partition, keys, scheduler, this::onMessagesReady);
+    claimer = new Claimer(partition, keys, scheduler, acquirer, settlement, this);
+    responder = new DequeueResponder(partition, keys, deliveries);
     empties =
         new EmptyDequeues(
-            partition, scheduler, claimer, responder, waiters, outbox, this::pauseDispatch);
-  }
-
-  private void releaseRetainedLease(long sequence) {
-    claimer.releaseRetainedLease(sequence);
+            partition,
+            scheduler,
+            claimer,
+            acquirer,
+            responder,
+            waiters,
+            outbox,
+            this::pauseDispatch);
   }
 
   public boolean isIdle() {
@@ -100,21 +102,21 @@ public final class ConsumerQueue implements Claimer.Listener {
 
   /** Returns whether messages are in flight, or were claimed after {@code clockMillis}. */
   boolean hasDeliveriesSince(long clockMillis) {
-    return partition.getInFlightCount() > 0 || lastClaimMillis > clockMillis;
+    return deliveries.getInFlightCount() > 0 || lastClaimMillis > clockMillis;
   }
 
   /** Returns the number of consumers that have found nothing here. */
   public int countIdle() {
     return scheduler.isLoading() || !root.isConfirmed()
         ? 0
-        : Math.max(0, waiters.size() - nextCalls.size() - claimer.countPending());
+        : Math.max(0, waiters.size() - nextCalls.size() - acquirer.countPending());
   }
 
   @Override
   public boolean hasSpareConsumers() {
     return partition.getQueue().getPartitionCount() > 1
         && !waiters.isEmpty()
-        && waiters.size() > scheduler.countDeliverable() + claimer.countPending();
+        && waiters.size() > scheduler.countDeliverable() + acquirer.countPending();
   }
 
   public void dequeueMessages(CallView call) {
@@ -160,7 +162,7 @@ public final class ConsumerQueue implements Claimer.Listener {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (isNextWithoutMessages(call)) {
       if (isSaturated()) {
-        prefetcher.startReserving(call.getCommand().getDequeue());
+        acquirer.startReserving(call.getCommand().getDequeue());
       }
       empties.endNext(call);
     } else if (replaceEarlierAttempt(call)) {
@@ -205,7 +207,7 @@ public final class ConsumerQueue implements Claimer.Listener {
             if (!nextCalls.isEmpty()) {
               requestDispatch();
             }
-            dispatchMessages(claimer.hasRemoteKeys());
+            dispatchMessages(acquirer.hasDurableGrants());
           });
     }
   }
@@ -229,21 +231,15 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   @Override
-  public void onNothingClaimed(CallView call) {
-    if (empties.isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
+  public void onNothingClaimed(CallView call, @Nullable Failure failure) {
+    // A consumer that waits here costs an overloaded cluster less than one that retries.
+    if (failure != null
+        && (failure.getCode() != FailureCode.OVERLOADED || call.getRemainingWaitMillis() == 0)) {
+      responder.failCall(call, failure);
+    } else if (empties.isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
       responder.failAsUndecided(call);
     } else {
       queueOrAnswerCall(call);
-    }
-  }
-
-  @Override
-  public void onClaimFailure(CallView call, Failure failure) {
-    // A consumer that waits here costs an overloaded cluster less than one that retries.
-    if (failure.getCode() == FailureCode.OVERLOADED && call.getRemainingWaitMillis() > 0) {
-      onNothingClaimed(call);
-    } else {
-      responder.failCall(call, failure);
     }
   }
 
@@ -258,7 +254,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     return dequeue.getIsNext()
         && !dequeue.hasAfterRequest()
         && root.isConfirmed()
-        && (claimer.isThrottled() || !scheduler.hasReady())
+        && (acquirer.isThrottled() || !scheduler.hasReady())
         && waiters.findAttempt(call) == null;
   }
 
@@ -290,7 +286,7 @@ public final class ConsumerQueue implements Claimer.Listener {
     // A `next` that shares its call's commit, or has a reserved task, goes first, which saves a
     // dequeue call. Any other goes last, so that it delays no call while an idle consumer waits.
     if (command.getDequeue().hasAfterRequest()
-        || (command.getDequeue().getIsNext() && prefetcher.isReserving())) {
+        || (command.getDequeue().getIsNext() && acquirer.isReserving())) {
       waiters.addFirst(call);
     } else {
       waiters.addLast(call);
@@ -325,15 +321,20 @@ public final class ConsumerQueue implements Claimer.Listener {
     }
     onLoadChange.run();
     if (mayClaim) {
+      acquirer.refillReserve();
       serveWaiters();
     } else if (!waiters.isEmpty() && scheduler.hasReady()) {
       requestDispatch();
-      return;
+    } else {
+      finishDispatch();
     }
+  }
+
+  private void finishDispatch() {
     if (waiters.isEmpty()) {
-      prefetcher.prefetchTasks();
+      acquirer.prefetchTasks();
     }
-    boolean isLoading = scheduler.isLoading() || claimer.countPending() > 0;
+    boolean isLoading = scheduler.isLoading() || acquirer.countPending() > 0;
     empties.decideCalls();
     while (!isLoading && partition.isRetired() && !waiters.isEmpty()) {
       responder.redirectBySelector(waiters.removeFirst());
@@ -341,8 +342,9 @@ public final class ConsumerQueue implements Claimer.Listener {
   }
 
   private void serveWaiters() {
-    prefetcher.refillReserve();
     while (!waiters.isEmpty()) {
+      // The memory of the previous waiter's rows counts for the admission of this one.
+      deliveries.saveChanges();
       CallView call = waiters.getFirst();
       if (!call.isLive()) {
         waiters.removeFirst();
@@ -359,27 +361,34 @@ public final class ConsumerQueue implements Claimer.Listener {
         responder.refuseCall(waiters.removeFirst(), "the server's memory limit for deliveries");
         continue;
       }
-      if (claimer.isThrottled()
-          || (!call.getCommand().getDequeue().getIsNext() && prefetcher.needsReserve())) {
+      if (acquirer.isThrottled()
+          || (!call.getCommand().getDequeue().getIsNext() && acquirer.needsReserve())) {
         throttleStartMillis = Math.min(throttleStartMillis, root.getMonotonicMillis());
         pauseDispatch();
+        finishDispatch();
         return;
       }
-      List<TakenMessage> messages =
+      List<DeliveryRow> rows =
           scheduler.takeMessages(call.getCommand().getDequeue().getMaxMessages(), lacksMemory);
-      if (messages.isEmpty()) {
+      if (rows.isEmpty()) {
         if (!scheduler.blocked.getUncheckedPriorities().isEmpty() && scheduler.hasReady()) {
           // A check that finds its key held, or takes too long, notifies nobody.
           pauseDispatch();
         }
         break;
       }
-      claimer.startDelivery(waiters.removeFirst(), messages).run();
+      if (!claimer.tryClaimNow(waiters.removeFirst(), rows)) {
+        // A key that answers at once may refuse, and the call then takes other messages.
+        effects.sendLocalMessage(this::serveWaiters);
+        return;
+      }
     }
-    prefetcher.stopReserving();
+    deliveries.saveChanges();
+    acquirer.stopReserving();
     if (waiters.isEmpty() || !scheduler.isLoading()) {
       throttleStartMillis = Long.MAX_VALUE;
     }
+    finishDispatch();
   }
 
   private void pauseDispatch() {
@@ -404,8 +413,8 @@ public final class ConsumerQueue implements Claimer.Listener {
    * admitted.
    */
   private boolean mayDeliverToFreeMemory() {
-    return scheduler.blocked.getUnblockedKeyCount() + partition.getDeliveryCount() > 0
-        && partition.getInFlightCount() == 0
+    return scheduler.blocked.getUnblockedKeyCount() + deliveries.getMessageCount() > 0
+        && deliveries.getInFlightCount() == 0
         && claimer.isIdle();
   }
 
@@ -414,10 +423,10 @@ public final class ConsumerQueue implements Claimer.Listener {
    * expire, and the consumers that other partitions refuse because of them may never come here.
    */
   public void freeUnclaimedDeliveries() {
-    if (scheduler.getReturnedCount() > 0
+    if (deliveries.getReadyCount() > 0
         && claimer.isIdle()
         && !root.getStateMemory().isWithinShare(partition.getRoutes().digest().high())) {
-      scheduler.requeueReturnedMessages();
+      scheduler.requeueReadyRows();
     }
   }
 }

@@ -22,10 +22,10 @@ import dev.wayline.core.queue.storage.Subqueues;
 import dev.wayline.core.queue.storage.TakenMessage;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKind;
+import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +44,7 @@ public final class DeliveryScheduler {
   /** A larger body of a returned message is read again, since its memory is not reserved. */
   private static final int MAX_RETURNED_BODY_BYTES = 4096;
 
+  public final DeliveryTable deliveries;
   public final BlockedTasks blocked;
   public final KeyLocks locks;
   public final FreshSubqueueConverter converter;
@@ -51,25 +52,19 @@ public final class DeliveryScheduler {
   private final Partition partition;
   private final Subqueue.Listener listener;
 
-  /** By sequence, the deliveries that were prefetched or not claimed. They lead their priority. */
-  private final ReturnedMessages returnedMessages = new ReturnedMessages();
-
-  /** Ends the retained lease of the task with a sequence number, if it has one. */
-  private final LongConsumer releaseLease;
-
   /** For each priority, the index of the cursor that had the last turn. */
   private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
 
   private Subqueues subqueues;
-  private int delayedReturnCount;
+
   private int lookAheadWindow;
   private int lookAheadCount;
   private boolean isAwaitingFlush;
 
-  DeliveryScheduler(Partition partition, Subqueue.Listener listener, LongConsumer releaseLease) {
-    this.releaseLease = releaseLease;
+  DeliveryScheduler(Partition partition, KeyClient keys, Subqueue.Listener listener) {
     this.partition = partition;
     this.listener = listener;
+    deliveries = new DeliveryTable(partition, keys);
     subqueues = new Subqueues(partition, listener);
     blocked = new BlockedTasks(partition, listener, cursor -> subqueues.postponeUnreadable(cursor));
     locks =
@@ -81,7 +76,8 @@ public final class DeliveryScheduler {
             blocked::lockKey,
             blocked::unlockKey);
     converter = new FreshSubqueueConverter(partition, () -> subqueues);
-    limit = new InFlightLimit(partition, () -> countReady() > 0, listener::onMessagesReady);
+    limit =
+        new InFlightLimit(partition, deliveries, () -> countReady() > 0, listener::onMessagesReady);
   }
 
   public Subqueues getSubqueues() {
@@ -99,15 +95,9 @@ public final class DeliveryScheduler {
   }
 
   public void loadDelivery(Entry message) {
-    partition.countDelivery(message, 1);
-    if (message.getMessage().getIsUnsent()) {
-      partition.unsent.recordClaim(message);
-    }
-    if (MessageRules.isTask(message)) {
-      blocked.lockKey(message);
-    }
-    if (!MessageRules.isInFlight(message)) {
-      addReturned(new TakenMessage(message, null));
+    DeliveryRow row = deliveries.loadRow(message);
+    if (row.isTask()) {
+      blocked.lockKey(row.key, row.sequence);
     }
   }
 
@@ -117,16 +107,12 @@ public final class DeliveryScheduler {
     resolvePriorityInversion(key, blocked.findTopPriority(key), /* mayPreempt= */ false);
   }
 
-  int getReturnedCount() {
-    return returnedMessages.size();
-  }
-
   /** Returns whether the highest ready priority has a returned message. */
   boolean isNextMessageReturned() {
     return PriorityRules.HIGHEST_FIRST.stream()
         .filter(findWaitingPriorities()::contains)
         .limit(1)
-        .anyMatch(returnedMessages.getPriorities()::contains);
+        .anyMatch(deliveries.readyRows.getPriorities()::contains);
   }
 
   boolean hasPriorities() {
@@ -134,62 +120,38 @@ public final class DeliveryScheduler {
   }
 
   private Set<MessagePriority> getPrioritiesOutsideSubqueues() {
-    return Sets.union(returnedMessages.getPriorities(), blocked.getUnblockedPriorities());
+    return Sets.union(deliveries.readyRows.getPriorities(), blocked.getUnblockedPriorities());
   }
 
   private Set<MessagePriority> findWaitingPriorities() {
     return Sets.union(subqueues.findWaitingPriorities(), getPrioritiesOutsideSubqueues());
   }
 
-  private void addReturned(TakenMessage message) {
-    returnedMessages.put(message.getEffectivePriority(), message.getSequence(), message);
-  }
-
-  void returnDelivery(TakenMessage message) {
-    boolean keepsBody = Payloads.getSize(message.entry().getPayload()) <= MAX_RETURNED_BODY_BYTES;
-    addReturned(keepsBody ? message : message.withContent(message.entry(), null));
-    String key = message.getKey();
-    resolvePriorityInversion(key, blocked.findTopPriority(key), !partition.isOrdered());
+  /** Makes {@code row} lead its priority, in a {@code state} that is ready. */
+  void returnRow(DeliveryRow row, DeliveryState state) {
+    if (row.body != null && row.body.size() > MAX_RETURNED_BODY_BYTES) {
+      row.body = null;
+    }
+    deliveries.setState(row, state);
+    resolvePriorityInversion(row.key, blocked.findTopPriority(row.key), !partition.isOrdered());
     listener.onMessagesReady();
   }
 
-  /**
-   * Moves the returned messages, none of which may have a retained lease, to the retry subqueue.
-   */
-  void requeueReturnedMessages() {
-    for (TakenMessage returned : returnedMessages.listValues()) {
-      Entry delivery = partition.findDelivery(returned.getSequence());
-      if (delivery != null && locks.needsLock(delivery)) {
-        // The task would leave a resident lock, which frees no memory.
-        continue;
-      }
-      returnedMessages.remove(returned.getSequence());
-      if (delivery != null) {
-        partition.replaceDelivery(delivery, null);
+  /** Moves the ready rows to the retry subqueue. */
+  void requeueReadyRows() {
+    for (DeliveryRow row : deliveries.readyRows.listNodes()) {
+      Entry content = row.getContent();
+      // A task that needs a lock would leave a resident row, which frees no memory.
+      if (!locks.needsLock(content)) {
+        deliveries.removeRow(row);
         Entry ready =
-            delivery.toBuilder()
-                .setMessage(delivery.getMessage().toBuilder().clearDueWallMs())
+            content.toBuilder()
+                .setMessage(content.getMessage().toBuilder().clearDueWallMs())
                 .build();
         MessageRules.splitIfBatch(ready).forEach(this::requeueMessage);
         partition.effects.requestCommit();
       }
     }
-  }
-
-  int getDelayedReturnCount() {
-    return delayedReturnCount;
-  }
-
-  /** Frees the task's quota meanwhile, so that an unavailable key does not stop the whole queue. */
-  void returnDeliveryLater(TakenMessage task) {
-    delayedReturnCount++;
-    limit.onDeliveryEnded();
-    partition.effects.scheduleTask(
-        ClaimRules.RETRY_MILLIS,
-        () -> {
-          delayedReturnCount--;
-          returnDelivery(task);
-        });
   }
 
   /**
@@ -202,16 +164,19 @@ public final class DeliveryScheduler {
   }
 
   /**
-   * Refunds the credits of a task whose key was refused, unless the key keeps the turn. Refunds end
-   * at the largest look-ahead, so that held keys cannot stall the higher priorities.
+   * Moves a task whose key was refused to the key's subqueue. Its priority gets its credits back,
+   * unless the key keeps the turn. Refunds end at the largest look-ahead, so that held keys cannot
+   * stall the higher priorities.
    */
-  void refundCredits(TakenMessage task) {
-    MessagePriority priority = task.chargedPriority();
-    if (priority != null
+  void blockRefused(DeliveryRow task) {
+    if (task.chargedPriority != null
         && lookAheadWindow < MAX_LOOK_AHEAD_COUNT
-        && !blocked.isPromoted(task.getKey())) {
-      subqueues.refundCredits(priority);
+        && !blocked.isPromoted(task.key)) {
+      subqueues.refundCredits(task.chargedPriority);
     }
+    boolean isReserved = task.grant.reply().getIsReserved();
+    deliveries.setState(task, DeliveryState.BLOCKED);
+    blocked.addRefused(task.getContent(), isReserved);
   }
 
   /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
@@ -237,7 +202,7 @@ public final class DeliveryScheduler {
     if (countFreeQuota() == 0) {
       return false;
     }
-    boolean hasReady = returnedMessages.size() > 0 || blocked.hasReady();
+    boolean hasReady = deliveries.readyRows.size() > 0 || blocked.hasReady();
     for (SubqueueCursor cursor : subqueues.listCursors()) {
       Entry first = peekReady(cursor);
       hasReady |= first != null && (!first.hasEnqueuedBatch() || cursor.findData(first) != null);
@@ -264,7 +229,7 @@ public final class DeliveryScheduler {
       return false;
     }
     long count = partition.groups.countCancelledMessages();
-    return count > 0 && count > partition.countCancelledDeliveries();
+    return count > 0 && count > deliveries.countCancelled();
   }
 
   /** Estimates the number of ready messages that only {@code max_in_flight} holds back. */
@@ -285,14 +250,14 @@ public final class DeliveryScheduler {
     if (!limit.isEnabled()) {
       return Integer.MAX_VALUE;
     }
-    long returnedCount =
-        returnedMessages.listValues().stream()
-            .mapToLong(message -> MessageRules.countMessages(message.entry()))
-            .sum();
+
     return Math.clamp(
-        limit.getQuota() + returnedCount + delayedReturnCount - partition.getDeliveryCount(),
+        (long) limit.getQuota()
+            + deliveries.getReadyCount()
+            + deliveries.getBackingOffCount()
+            - deliveries.getMessageCount(),
         0,
-        Math.max(0, limit.getQuota() - partition.getInFlightCount()));
+        Math.max(0, limit.getQuota() - deliveries.getInFlightCount()));
   }
 
   private @Nullable Entry peekReady(SubqueueCursor cursor) {
@@ -301,7 +266,7 @@ public final class DeliveryScheduler {
 
   private long countReady() {
     long count =
-        returnedMessages.size()
+        deliveries.readyRows.size()
             + blocked.getUnblockedKeyCount()
             + subqueues.countReady()
             - subqueues.countPaused();
@@ -318,29 +283,29 @@ public final class DeliveryScheduler {
    * @param mustFreeMemory whether the returned messages and unblocked keys of any priority may go
    *     first
    */
-  List<TakenMessage> takeMessages(int maxCount, boolean mustFreeMemory) {
+  List<DeliveryRow> takeMessages(int maxCount, boolean mustFreeMemory) {
     Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
     selection.mustFreeMemory = mustFreeMemory;
-    if (limit.isEnabled() && delayedReturnCount > 0) {
+    if (limit.isEnabled() && deliveries.getBackingOffCount() > 0) {
       // Otherwise the tasks of a few unavailable keys would pass the whole quota among themselves.
       fillSelection(selection, /* includesReturned= */ false);
     }
     fillSelection(selection, /* includesReturned= */ true);
-    return selection.messages;
+    return selection.rows;
   }
 
   /**
    * Takes the next message that is not a returned one, unless several priorities are ready: a
    * dequeue during the prefetch would then get a lower one.
    */
-  List<TakenMessage> takeFromSubqueues(int maxCount) {
+  @Nullable DeliveryRow takeAhead() {
     if (hasPriorities() && findWaitingPriorities().size() > 1) {
-      return List.of();
+      return null;
     }
-    Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
+    Selection selection = new Selection(Math.min(1, countFreeQuota()));
     selection.isPrefetch = true;
     fillSelection(selection, /* includesReturned= */ false);
-    return selection.messages;
+    return Iterables.getFirst(selection.rows, null);
   }
 
   private void fillSelection(Selection selection, boolean includesReturned) {
@@ -371,19 +336,13 @@ public final class DeliveryScheduler {
   }
 
   private void takeReturned(MessagePriority priority, Selection selection) {
-    while (selection.hasSpace()) {
-      TakenMessage returned = returnedMessages.peekFirst(priority);
-      if (returned == null) {
-        return;
-      }
-      returnedMessages.remove(returned.getSequence());
-      Entry message = partition.findDelivery(returned.getSequence());
-      if (message != null && MessageRules.isBatch(message)) {
-        partition
-            .splitDelivery(message)
-            .forEach(part -> addReturned(returned.withContent(part, null)));
-      } else if (message != null) {
-        selection.addMessage(returned.withContent(message, returned.body()));
+    for (DeliveryRow row;
+        selection.hasSpace() && (row = deliveries.readyRows.peekFirst(priority)) != null; ) {
+      if (row.isBatch()) {
+        deliveries.splitBatch(row);
+      } else {
+        deliveries.setState(row, DeliveryState.SELECTED);
+        selection.addRow(row);
       }
     }
   }
@@ -412,18 +371,17 @@ public final class DeliveryScheduler {
   }
 
   /** Removes a delivery, unless it is a task in flight, which may have follow-ups at its key. */
-  public boolean tryRemoveDelivery(Entry message) {
-    return tryRemoveDelivery(message, GroupEvent.REMOVED);
+  public boolean tryRemoveDelivery(DeliveryRow row) {
+    return tryRemoveDelivery(row, GroupEvent.REMOVED);
   }
 
   /** The message's group counts {@code event}. */
-  public boolean tryRemoveDelivery(Entry message, GroupEvent event) {
-    if (MessageRules.isTask(message) && MessageRules.isInFlight(message)) {
+  public boolean tryRemoveDelivery(DeliveryRow row, GroupEvent event) {
+    if (row.isTask() && row.isInFlight()) {
       return false;
     }
-    partition.replaceDelivery(message, null);
-    partition.unsent.recordEnd(message);
-    releaseLease.accept(message.getMessage().getSequence());
+    deliveries.removeRow(row);
+    Entry message = row.getContent();
     partition.groups.countEvent(message, event);
     limit.onDeliveryEnded();
     subqueues.sequencer.endHead(message);
@@ -431,19 +389,15 @@ public final class DeliveryScheduler {
     return true;
   }
 
-  /** Gives each message of {@code batch} a row, unless a dequeue is about to claim it whole. */
-  public boolean trySplitBatch(Entry batch) {
-    long sequence = batch.getMessage().getSequence();
-    boolean isReturned = returnedMessages.contains(sequence);
-    returnedMessages.remove(sequence);
-    if (!isReturned && !MessageRules.isInFlight(batch)) {
-      return false;
+  /**
+   * Gives each message of {@code row} a row, unless a dequeue is about to claim the batch whole.
+   */
+  public boolean trySplitBatch(DeliveryRow row) {
+    if (row.isBatch() && row.state != DeliveryState.SELECTED) {
+      deliveries.splitBatch(row);
+      return true;
     }
-    List<Entry> messages = partition.splitDelivery(batch);
-    if (isReturned) {
-      messages.forEach(message -> returnDelivery(new TakenMessage(message, null)));
-    }
-    return true;
+    return !row.isBatch();
   }
 
   /** Stores a retry, a delayed message or a dead letter, unless its group is cancelled. */
@@ -532,7 +486,7 @@ public final class DeliveryScheduler {
       state.setPurgeCount(state.getPurgeCount() + 1);
 
       subqueues = new Subqueues(partition, listener);
-      partition.listDeliveries().forEach(subqueues.sequencer::restoreHead);
+      deliveries.listEntries().forEach(subqueues.sequencer::restoreHead);
       listener.onMessagesReady();
     }
     return count;
@@ -566,7 +520,7 @@ public final class DeliveryScheduler {
     for (TakenMessage taken : messages) {
       TakenMessage message =
           partition.isOrdered()
-              ? taken.withContent(locks.exemptIfUnordered(taken.entry()), taken.body())
+              ? new TakenMessage(locks.exemptIfUnordered(taken.entry()), taken.body())
               : taken;
       String key = message.getKey();
       if (!key.isEmpty()
@@ -590,8 +544,7 @@ public final class DeliveryScheduler {
           .forEach(early -> requeueMessage(FreshSubqueueConverter.toDelayedMessage(early)));
       partition.effects.requestCommit();
     } else {
-      partition.replaceDelivery(null, entry);
-      selection.addMessage(message);
+      selection.addRow(deliveries.addRow(message));
     }
   }
 
@@ -615,22 +568,19 @@ public final class DeliveryScheduler {
         || partition.getQueue().getSettings().getOrderedByKey()) {
       return;
     }
-    MessagePriority returnedPriority = returnedMessages.findPriority(sequence);
-    Entry task = partition.findDelivery(sequence);
+    DeliveryRow task = deliveries.findRow(sequence);
     if (task == null
-        || returnedPriority == null
-        || !PriorityRules.isHigher(priority, returnedPriority)) {
+        || task.queuedPriority == null
+        || !PriorityRules.isHigher(priority, task.queuedPriority)) {
       return;
     }
     if (mayPreempt) {
-      returnedMessages.remove(sequence);
-      partition.replaceDelivery(task, null);
-      blocked.addUnclaimed(task);
-      blocked.unlockKey(task);
-      releaseLease.accept(sequence);
+      deliveries.setState(task, DeliveryState.BLOCKED);
+      blocked.addUnclaimed(task.getContent());
+      blocked.unlockKey(key, sequence);
       partition.effects.requestCommit();
     } else {
-      returnedMessages.changePriority(sequence, priority);
+      deliveries.readyRows.put(priority, task);
     }
   }
 
@@ -653,7 +603,7 @@ public final class DeliveryScheduler {
 
   /** The messages for one reply. */
   private static final class Selection {
-    final List<TakenMessage> messages = new ArrayList<>();
+    final List<DeliveryRow> rows = new ArrayList<>(1);
     PriorityRules.Turn turn = new PriorityRules.Turn(MessagePriority.NORMAL, 0);
     boolean mustFreeMemory;
     boolean isPrefetch;
@@ -693,24 +643,21 @@ public final class DeliveryScheduler {
       return !isAwaitingRead && countSpace() > 0 && byteCount < Limits.MAX_BATCH_BYTES;
     }
 
-    void addMessage(TakenMessage message) {
-      MessagePriority turnPriority = turn.usesCredits() ? MessagePriority.HIGH : turn.priority();
-      messages.add(
-          isPrefetch && turnPriority == message.getEffectivePriority()
-              ? message
-              : new TakenMessage(
-                  message.entry(),
-                  message.body(),
-                  turnPriority,
-                  turn.usesCredits() ? turn.priority() : message.chargedPriority()));
-      if (message.turnPriority() == null || turn.usesCredits()) {
-        creditedCount += MessageRules.countMessages(message.entry());
+    void addRow(DeliveryRow row) {
+      if (row.turnPriority == null || turn.usesCredits()) {
+        creditedCount += row.messageCount;
       }
-      messageCount += MessageRules.countMessages(message.entry());
-      taskCount += message.getKey().isEmpty() ? 0 : 1;
+      MessagePriority turnPriority = turn.usesCredits() ? MessagePriority.HIGH : turn.priority();
+      if (!isPrefetch || turnPriority != row.getEffectivePriority()) {
+        row.turnPriority = turnPriority;
+        row.chargedPriority = turn.usesCredits() ? turn.priority() : row.chargedPriority;
+      }
+      rows.add(row);
+      messageCount += row.messageCount;
+      taskCount += row.isTask() ? 1 : 0;
+      Entry content = row.getContent();
       byteCount +=
-          Payloads.getSize(message.entry().getPayload())
-              + message.entry().getMessage().getLastErrorBytes().size();
+          Payloads.getSize(content.getPayload()) + content.getMessage().getLastErrorBytes().size();
     }
   }
 }

@@ -5,12 +5,8 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.key.KeyRules;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.queue.partition.UnsentDeliveries;
-import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
@@ -20,107 +16,88 @@ import java.util.function.Consumer;
 
 /**
  * Answers a dequeue that has a request record, with those of its deliveries that are still current.
- * A task's key is asked first, since only the key knows whether the lease still holds.
+ * A task's key is asked first, since only the key knows whether the lease still holds. A delivery
+ * that is known to be unsent is not renewed, since its expiry costs no attempt.
  */
-final class DequeueReplayer {
-  private final Partition partition;
-  private final KeyClient keys;
-
-  private record CheckedDelivery(Entry entry, KeyReply lease) {}
-
-  DequeueReplayer(Partition partition, KeyClient keys) {
-    this.partition = partition;
-    this.keys = keys;
-  }
+record DequeueReplayer(Partition partition, KeyClient keys, DeliveryTable deliveries) {
+  private record CheckedDelivery(DeliveryRow row, KeyReply lease) {}
 
   void replayDequeue(CallView call, Outcome outcome) {
-    List<Entry> deliveries = new ArrayList<>();
+    List<DeliveryRow> rows = new ArrayList<>();
     for (ClaimRules.DeliveryId id : ClaimRules.decodeDeliveries(outcome)) {
-      Entry delivery = partition.findInFlight(id.sequence(), id.attempt());
-      if (delivery != null) {
-        deliveries.add(delivery);
+      DeliveryRow row = deliveries.findInFlight(id.sequence(), id.attempt());
+      if (row != null) {
+        rows.add(row);
       }
     }
     Join.runAll(
-        deliveries,
+        rows,
         this::checkLease,
-        partition.effects.guardCallback(
-            (List<CheckedDelivery> checked) -> finishReplay(call, outcome, checked)),
-        partition.effects.guardCallback(partition.effects.createFailureHandler(call)));
-  }
-
-  /** A delivery that is known to be unsent is left to expire, since that costs no attempt. */
-  private boolean usesAttempt(Entry delivery) {
-    return !partition.unsent.containsDelivery(delivery);
-  }
-
-  private Entry clearUnsent(Entry row) {
-    if (!row.getMessage().getIsUnsent()) {
-      return row;
-    }
-    Entry cleared = UnsentDeliveries.setUnsent(row, false);
-    partition.replaceDelivery(row, cleared);
-    return cleared;
-  }
-
-  private Entry renewPlainDelivery(Entry row, CallView call) {
-    if (MessageRules.isTask(row) || !usesAttempt(row)) {
-      return row;
-    }
-    int visibilityMillis = call.getCommand().getDequeue().getVisibilityMs();
-    Entry renewed = KeyRules.renewIfDue(row, visibilityMillis, partition.root.getClockMillis());
-    partition.replaceDelivery(row, renewed);
-    return renewed;
+        (List<CheckedDelivery> checked) -> finishReplay(call, outcome, checked),
+        partition.effects.createFailureHandler(call));
   }
 
   private void checkLease(
-      Entry delivery, Consumer<CheckedDelivery> onChecked, Consumer<Failure> onFailure) {
-    if (!MessageRules.isTask(delivery)) {
-      onChecked.accept(new CheckedDelivery(delivery, KeyReply.NO_KEY));
+      DeliveryRow row, Consumer<CheckedDelivery> onChecked, Consumer<Failure> onFailure) {
+    if (!row.isTask()) {
+      onChecked.accept(new CheckedDelivery(row, KeyReply.NO_KEY));
       return;
     }
     keys.queryKey(
-        delivery.getMessage().getKey(),
+        row.key,
         Command.newBuilder()
-            .setCheckTask(partition.getHolder(delivery))
-            .setRenewsIfDue(usesAttempt(delivery)),
+            .setCheckTask(partition.getHolder(row.sequence, row.token))
+            .setRenewsIfDue(row.state == DeliveryState.SENT),
         lease -> {
           if (lease.reply().hasFailure()) {
             onFailure.accept(lease.reply().getFailure());
           } else {
-            onChecked.accept(new CheckedDelivery(delivery, lease));
+            onChecked.accept(new CheckedDelivery(row, lease));
           }
         });
   }
 
-  private void finishReplay(CallView call, Outcome outcome, List<CheckedDelivery> deliveries) {
+  private void finishReplay(
+      CallView call, Outcome outcome, List<CheckedDelivery> checkedDeliveries) {
     if (!partition.root.getStateMemory().hasReplySpace()) {
       partition.effects.sendFailure(
           call, FailureCode.OVERLOADED, "exceeds the server's memory for replies");
       return;
     }
-    DequeueReply reply = new DequeueReply(partition, keys, call);
-    reply.setReceiptOptions(outcome);
-    int omittedCount = ClaimRules.decodeDeliveries(outcome).size();
-    for (CheckedDelivery checked : deliveries) {
-      QueuedMessage message = checked.entry.getMessage();
-      Entry row = partition.findInFlight(message.getSequence(), message.getAttempt());
-      if (row != null && (!MessageRules.isTask(row) || checked.lease.reply().getToken() != 0)) {
-        reply.addDelivery(renewPlainDelivery(clearUnsent(row), call), null, checked.lease);
-        omittedCount -= MessageRules.countMessages(row);
-      }
-    }
+    List<CheckedDelivery> current =
+        checkedDeliveries.stream()
+            .filter(checked -> checked.row.isInFlight())
+            .filter(checked -> !checked.row.isTask() || checked.lease.reply().getToken() != 0)
+            .toList();
+    current.forEach(checked -> prepareRow(checked.row, call));
     // If a server has repeated this attempt, the client may know of no earlier one, and would take
     // the reply for the call's whole effect. Its retry gets the deliveries that remain.
-    if (omittedCount > 0
+    if (current.size() < ClaimRules.decodeDeliveries(outcome).size()
         && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
       partition.effects.requestCommit();
       partition.effects.sendFailure(
           call,
           FailureCode.OUTCOME_UNKNOWN,
           "took messages whose visibility ended before the reply");
-    } else {
-      reply.sendAfterCommit();
+      return;
+    }
+    DequeueReply reply = new DequeueReply(partition, keys, deliveries, call, outcome, null);
+    current.forEach(checked -> reply.addDelivery(checked.row, checked.lease));
+    reply.sendAfterCommit();
+  }
+
+  private void prepareRow(DeliveryRow row, CallView call) {
+    if (row.isStoredAsUnsent) {
+      row.isStoredAsUnsent = false;
+      deliveries.markChanged(row);
+    }
+    int visibilityMillis = call.getCommand().getDequeue().getVisibilityMs();
+    long clockMillis = partition.root.getClockMillis();
+    if (!row.isTask()
+        && row.state == DeliveryState.SENT
+        && KeyRules.isRenewalDue(row.deadlineMillis, visibilityMillis, clockMillis)) {
+      row.extendDeadline(clockMillis + visibilityMillis);
+      deliveries.markChanged(row);
     }
   }
 }

@@ -15,7 +15,6 @@ import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.partition.Receipts;
-import dev.wayline.core.queue.partition.UnsentDeliveries;
 import dev.wayline.core.queue.storage.EnqueuedBatches;
 import dev.wayline.core.queue.storage.MessageContent;
 import dev.wayline.core.queue.storage.MessageIds;
@@ -24,10 +23,9 @@ import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the reply to a dequeue. Bodies and states are read while the commit is in flight. */
@@ -40,62 +38,67 @@ final class DequeueReply {
 
   private final Partition partition;
   private final KeyClient keys;
+  private final DeliveryTable table;
   private final CallView call;
+
+  /** Has the optional fields of receipts, so that those of a replay are identical. */
+  private final Outcome receiptOptions;
+
+  /** Ends an unreadable delivery that was never sent. A replay has none. */
+  private final @Nullable BiConsumer<DeliveryRow, Failure> postponeDelivery;
+
   private final List<Delivery.Builder> deliveries = new ArrayList<>();
-  private final List<Entry> entries = new ArrayList<>(1);
+  private final List<DeliveryRow> rows = new ArrayList<>(1);
 
-  /** By message ID, the deliveries whose body or state could not be read. The reply omits them. */
-  private final Map<String, Entry> unreadable = new LinkedHashMap<>(0);
+  /** The rows whose body or state could not be read. The reply omits them. */
+  private final List<DeliveryRow> unreadableRows = new ArrayList<>(0);
 
-  private final long initialUnsentEndCount;
-  private @Nullable BiConsumer<Entry, Failure> postponeDelivery;
-  private @Nullable Failure lastReadFailure;
+  private @Nullable Failure readFailure;
   private long validityEndMillis = Long.MAX_VALUE;
-  private @Nullable Failure failure;
-  private Outcome receiptOptions = Outcome.getDefaultInstance();
 
   /** The commit and each read. */
   private int pendingCount = 1;
 
-  DequeueReply(Partition partition, KeyClient keys, CallView call) {
+  DequeueReply(
+      Partition partition,
+      KeyClient keys,
+      DeliveryTable table,
+      CallView call,
+      Outcome receiptOptions,
+      @Nullable BiConsumer<DeliveryRow, Failure> postponeDelivery) {
     this.partition = partition;
     this.keys = keys;
+    this.table = table;
     this.call = call;
-    this.initialUnsentEndCount = partition.unsent.getEndedCount();
-  }
-
-  /** As {@link #addDelivery}, for a delivery that this call has just claimed. */
-  void addClaimed(Entry entry, @Nullable ByteString body, KeyReply grant) {
-    partition.unsent.recordClaim(entry);
-    addDelivery(entry, body, grant);
+    this.receiptOptions = receiptOptions;
+    this.postponeDelivery = postponeDelivery;
   }
 
   /** Adds a message or a batch that is in flight, and for a task its key's reply. */
-  void addDelivery(Entry entry, @Nullable ByteString body, KeyReply grant) {
+  void addDelivery(DeliveryRow row, KeyReply grant) {
+    Entry entry = row.getContent();
     QueuedMessage message = entry.getMessage();
+    ByteString body = row.body;
+    row.body = null;
+    row.openReplyCount++;
+    rows.add(row);
     addReplyBytes(estimateReplyBytes(entry));
-    entries.add(entry);
-    int validMillis =
-        MessageRules.isTask(entry)
-            ? 0
-            : reportValidity(
-                partition.root.putNewRevision(
-                    partition.getDeliveryKey(message.getSequence()), entry));
-    if (MessageRules.isBatch(entry)) {
+    int validMillis = row.isTask() ? 0 : reportValidity(table.reportValidity(row));
+    if (row.isBatch()) {
       EnqueuedBatches.Reader reader = new EnqueuedBatches.Reader(requireNonNull(body), 0);
-      for (int index = 0; index < MessageRules.countMessages(entry); index++) {
+      for (int index = 0; index < row.messageCount; index++) {
         setContent(
-            addMessage(message, message.getSequence() + index, /* skipsNext= */ false)
+            addMessage(row, message, row.sequence + index, /* skipsNext= */ false)
                 .setValidForMs(validMillis),
             reader.readMessage().content());
       }
       return;
     }
-    boolean skipsNext = receiptOptions.getSkipsNext() && MessageRules.isTask(entry);
+    boolean skipsNext = receiptOptions.getSkipsNext() && row.isTask();
     Delivery.Builder delivery =
-        addMessage(message, message.getSequence(), skipsNext).setValidForMs(validMillis);
-    if (MessageRules.isTask(entry)) {
-      addGrant(delivery.setKey(message.getKey()).setToken(message.getToken()), entry, grant);
+        addMessage(row, message, row.sequence, skipsNext).setValidForMs(validMillis);
+    if (row.isTask()) {
+      addGrant(delivery.setKey(row.key).setToken(row.token), row, grant);
     }
     if (body != null) {
       setContent(delivery, MessageContent.of(message, body));
@@ -108,35 +111,26 @@ final class DequeueReply {
           setContent(delivery, MessageContent.of(message, data));
           finishStep();
         },
-        readFailure -> omitDelivery(entry, delivery, readFailure));
-  }
-
-  /** Sets what ends an unreadable delivery that was never sent. A replay has none. */
-  void setUnreadableHandler(BiConsumer<Entry, Failure> postponeDelivery) {
-    this.postponeDelivery = postponeDelivery;
-  }
-
-  /** Takes the optional fields of later receipts from the record, so a replay's are identical. */
-  void setReceiptOptions(Outcome outcome) {
-    receiptOptions = outcome;
+        failure -> omitDelivery(row, delivery, failure));
   }
 
   void sendAfterCommit() {
-    partition.unsent.openReply(getRequestHash());
+
     partition.effects.confirmReply(call, this::finishStep);
   }
 
-  private Delivery.Builder addMessage(QueuedMessage message, long sequence, boolean skipsNext) {
+  private Delivery.Builder addMessage(
+      DeliveryRow row, QueuedMessage message, long sequence, boolean skipsNext) {
     Receipt.Builder receipt =
         Receipt.newBuilder()
             .setPartition(partition.getIndex())
             .setInShard(partition.getRoutes().isInShard(partition.getIndex()))
             .setSequence(sequence)
-            .setAttempt(message.getAttempt())
+            .setAttempt(row.attempt)
             .setKey(message.getKey())
             .setGroup(message.getTraits().getGroup())
-            .setToken(message.getToken())
-            .setDeliveryNonce(message.getDeliveryNonce())
+            .setToken(row.token)
+            .setDeliveryNonce(row.nonce)
             .setSkipsNext(skipsNext);
     if (!receiptOptions.getOmitsGeneration()) {
       receipt.setGeneration(partition.root.getFormat().getGeneration());
@@ -149,7 +143,7 @@ final class DequeueReply {
         Delivery.newBuilder()
             .setMessageId(MessageIds.formatId(partition.getIndex(), message, sequence))
             .setReceipt(Receipts.encodeReceipt(partition.getQueue().getName(), receipt.build()))
-            .setAttempt(message.getAttempt() - message.getUnsentAttempts())
+            .setAttempt(row.attempt - message.getUnsentAttempts())
             .setUncountedAttempts(message.getUncountedAttempts() - message.getUnsentAttempts());
     if (!receipt.getGroup().isEmpty()) {
       delivery.setGroup(receipt.getGroup());
@@ -168,10 +162,10 @@ final class DequeueReply {
     }
   }
 
-  private void addGrant(Delivery.Builder delivery, Entry task, KeyReply grant) {
-    if (grant.localKey() != null || grant.reply().getValidForMs() > 0) {
+  private void addGrant(Delivery.Builder delivery, DeliveryRow task, KeyReply grant) {
+    if (!grant.isDurable() || grant.reply().getValidForMs() > 0) {
       delivery.setValidForMs(reportValidity(grant.endMillis()));
-    } else if (partition.unsent.containsDelivery(task)) {
+    } else if (task.state == DeliveryState.UNSENT) {
       // A revoked or overdue lease has a valid_for_ms of 0. If no consumer has it, it is also late.
       validityEndMillis = Math.min(validityEndMillis, grant.endMillis());
     }
@@ -185,43 +179,19 @@ final class DequeueReply {
           }
           finishStep();
         },
-        readFailure -> omitDelivery(task, delivery, readFailure));
+        failure -> omitDelivery(task, delivery, failure));
   }
 
-  private void omitDelivery(Entry entry, Delivery.Builder delivery, Failure readFailure) {
-    unreadable.put(delivery.getMessageId(), entry);
+  private void omitDelivery(DeliveryRow row, Delivery.Builder delivery, Failure failure) {
+    if (rows.remove(row)) {
+      deliveries.removeIf(other -> other.getMessageId().equals(delivery.getMessageId()));
+      unreadableRows.add(row);
+    }
     // A transient failure takes precedence, since a retry can then return more.
-    if (lastReadFailure == null || readFailure.getCode() != FailureCode.DATA_CORRUPTED) {
-      lastReadFailure = readFailure;
+    if (readFailure == null || failure.getCode() != FailureCode.DATA_CORRUPTED) {
+      readFailure = failure;
     }
     finishStep();
-  }
-
-  private void removeUnreadable() {
-    entries.removeAll(unreadable.values());
-    deliveries.removeIf(delivery -> unreadable.containsKey(delivery.getMessageId()));
-    BiConsumer<Entry, Failure> postpone = partition.effects.isClosed() ? null : postponeDelivery;
-    // A delivery that stays in flight uses its attempt, so the client must retry for it.
-    if (entries.isEmpty()
-        || (postpone == null
-            && requireNonNull(lastReadFailure).getCode() != FailureCode.DATA_CORRUPTED)) {
-      failure = lastReadFailure;
-    }
-    List<Entry> removed = List.copyOf(unreadable.values());
-    unreadable.clear();
-    pendingCount++;
-    if (postpone == null) {
-      finishStep();
-      return;
-    }
-    partition.effects.runTask(
-        () -> {
-          removed.stream()
-              .filter(entry -> isInFlight(entry) && partition.unsent.containsDelivery(entry))
-              .forEach(entry -> postpone.accept(entry, requireNonNull(lastReadFailure)));
-          // Until that is committed, another owner would count an attempt for them.
-          partition.effects.confirmReply(call, this::finishStep);
-        });
   }
 
   /** Returns the {@code valid_for_ms} of a lease that ends at the monotonic {@code endMillis}. */
@@ -237,19 +207,6 @@ final class DequeueReply {
         Math.max(
             0, MIN_CHECKED_VISIBILITY_MILLIS - call.getCommand().getDequeue().getVisibilityMs());
     return !call.isLive() || remainingMillis + toleranceMillis < Limits.MIN_TTL_MILLIS;
-  }
-
-  /** Returns whether a delivery may have ended as unsent, after which nobody may receive it. */
-  private boolean mayHaveEndedUnsent() {
-    return partition.unsent.getEndedCount() != initialUnsentEndCount
-        && (partition.effects.isClosed() || !entries.stream().allMatch(this::isInFlight));
-  }
-
-  private boolean isInFlight(Entry entry) {
-    Entry row = partition.findDelivery(entry.getMessage().getSequence());
-    return row != null
-        && MessageRules.isInFlight(row)
-        && row.getMessage().getAttempt() == entry.getMessage().getAttempt();
   }
 
   /** Precedes the payload's read, during which further replies would be admitted. */
@@ -273,49 +230,73 @@ final class DequeueReply {
     if (--pendingCount > 0) {
       return;
     }
-    if (!unreadable.isEmpty()) {
-      removeUnreadable();
-      return;
-    }
-    partition.unsent.closeReply(getRequestHash());
-    if (failure != null) {
-      partition.effects.runTask(this::storeUnsent);
-      partition.effects.sendFailure(call, failure);
-    } else if (partition.effects.isClosed()) {
-      sendDeliveries(/* isLate= */ false);
+    if (partition.effects.isClosed()) {
+      finishReply(/* isLate= */ false);
+    } else if (unreadableRows.isEmpty() || postponeDelivery == null) {
+      partition.effects.runTask(() -> finishReply(isLate()));
     } else {
-      partition.effects.runTask(() -> sendDeliveries(isLate()));
+      partition.effects.runTask(this::postponeUnreadable);
     }
   }
 
-  private long getRequestHash() {
-    return call.getCommand().getRequest().getHigh();
+  private void postponeUnreadable() {
+    for (DeliveryRow row : unreadableRows) {
+      row.openReplyCount--;
+      if (row.state == DeliveryState.UNSENT) {
+        requireNonNull(postponeDelivery).accept(row, requireNonNull(readFailure));
+      }
+    }
+    unreadableRows.clear();
+    // Until that is committed, another owner would count an attempt for them.
+    pendingCount++;
+    sendAfterCommit();
   }
 
-  /** Lets the partition's next owner refund the deliveries, unless a retry may still send them. */
-  private void storeUnsent() {
-    if (partition.unsent.hasOpenReply(getRequestHash())) {
-      return;
+  private void finishReply(boolean isLate) {
+    unreadableRows.forEach(row -> row.openReplyCount--);
+    boolean hasWithdrawnRow = false;
+    for (DeliveryRow row : rows) {
+      for (DeliveryRow part : row.listParts()) {
+        part.openReplyCount--;
+        hasWithdrawnRow |= part.state == DeliveryState.WITHDRAWN;
+      }
     }
-    for (Entry entry : entries) {
-      if (isInFlight(entry) && partition.unsent.containsDelivery(entry)) {
-        Entry row = requireNonNull(partition.findDelivery(entry.getMessage().getSequence()));
-        partition.replaceDelivery(row, UnsentDeliveries.setUnsent(row, true));
-        partition.effects.requestCommit();
+    // An unreadable delivery that stays in flight uses its attempt, so the client must retry for
+    // it.
+    if (readFailure != null
+        && (rows.isEmpty()
+            || (!unreadableRows.isEmpty()
+                && readFailure.getCode() != FailureCode.DATA_CORRUPTED))) {
+      forEachUnsent(this::storeAsUnsent);
+      partition.effects.sendFailure(call, readFailure);
+    } else if (isLate || hasWithdrawnRow) {
+      forEachUnsent(this::storeAsUnsent);
+      partition.effects.sendFailure(
+          call, FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
+    } else {
+      forEachUnsent(row -> table.setState(row, DeliveryState.SENT));
+      DequeueResponse.Builder response = DequeueResponse.newBuilder();
+      deliveries.forEach(response::addMessages);
+      partition.effects.sendReply(call, partition.newReply(call).setDeliveries(response).build());
+    }
+  }
+
+  private void forEachUnsent(Consumer<DeliveryRow> action) {
+    for (DeliveryRow row : rows) {
+      for (DeliveryRow part : row.listParts()) {
+        if (part.state == DeliveryState.UNSENT) {
+          action.accept(part);
+        }
       }
     }
   }
 
-  private void sendDeliveries(boolean isLate) {
-    if (isLate || mayHaveEndedUnsent()) {
-      partition.effects.runTask(this::storeUnsent);
-      partition.effects.sendFailure(
-          call, FailureCode.OUTCOME_UNKNOWN, "was committed too late for its deliveries");
-      return;
+  /** Lets the partition's next owner refund the delivery, unless a retry may still send it. */
+  private void storeAsUnsent(DeliveryRow row) {
+    if (row.openReplyCount == 0) {
+      row.isStoredAsUnsent = true;
+      table.markChanged(row);
+      partition.effects.requestCommit();
     }
-    entries.forEach(partition.unsent::recordReply);
-    DequeueResponse.Builder response = DequeueResponse.newBuilder();
-    deliveries.forEach(response::addMessages);
-    partition.effects.sendReply(call, partition.newReply(call).setDeliveries(response).build());
   }
 }

@@ -24,11 +24,11 @@ public final class DequeueResponder {
   private final Effects effects;
   private final DequeueReplayer replayer;
 
-  DequeueResponder(Partition partition, KeyClient keys) {
+  DequeueResponder(Partition partition, KeyClient keys, DeliveryTable deliveries) {
     this.partition = partition;
     this.root = partition.root;
     this.effects = root.getEffects();
-    this.replayer = new DequeueReplayer(partition, keys);
+    this.replayer = new DequeueReplayer(partition, keys, deliveries);
   }
 
   /** Has the sender repeat a {@code next} once its completion or acknowledgement has succeeded. */

@@ -37,6 +37,7 @@ public final class EmptyDequeues {
   private final Effects effects;
   private final DeliveryScheduler scheduler;
   private final Claimer claimer;
+  private final KeyAcquirer acquirer;
   private final DequeueResponder responder;
   private final Waiters waiters;
   private final Outbox outbox;
@@ -61,6 +62,7 @@ public final class EmptyDequeues {
       Partition partition,
       DeliveryScheduler scheduler,
       Claimer claimer,
+      KeyAcquirer acquirer,
       DequeueResponder responder,
       Waiters waiters,
       Outbox outbox,
@@ -70,6 +72,7 @@ public final class EmptyDequeues {
     this.effects = partition.effects;
     this.scheduler = scheduler;
     this.claimer = claimer;
+    this.acquirer = acquirer;
     this.responder = responder;
     this.waiters = waiters;
     this.outbox = outbox;
@@ -104,7 +107,7 @@ public final class EmptyDequeues {
     if (call.getCommand().getGetCounts().getCoversQueue()) {
       search.findMessages(reply -> effects.sendReply(call, reply));
     } else if (root.isConfirmed()) {
-      UndecidedCall query = new UndecidedCall(call, new ClaimBarrier(claimer));
+      UndecidedCall query = new UndecidedCall(call, new ClaimBarrier(claimer, acquirer));
       if (!tryAnswerQuery(query)) {
         queries.add(query);
         decideLater.run();
@@ -115,7 +118,7 @@ public final class EmptyDequeues {
   }
 
   void addEndedWait(CallView call) {
-    endedWaits.add(new UndecidedCall(call, new ClaimBarrier(claimer)));
+    endedWaits.add(new UndecidedCall(call, new ClaimBarrier(claimer, acquirer)));
   }
 
   /**
@@ -153,7 +156,7 @@ public final class EmptyDequeues {
 
   private boolean tryAnswerQuery(UndecidedCall query) {
     CallView call = query.call;
-    long count = scheduler.countDeliverable() + claimer.countPending();
+    long count = scheduler.countDeliverable() + acquirer.countPending();
     if (claimer.hasAbandonedMessages()) {
       count++;
     }
@@ -163,7 +166,7 @@ public final class EmptyDequeues {
         GetQueueResponse.newBuilder()
             .setReadyCount(availableCount + overQuotaCount)
             .setBlockedCount(overQuotaCount)
-            .setInFlightCount(partition.getInFlightCount());
+            .setInFlightCount(scheduler.deliveries.getInFlightCount());
     Reply reply =
         Reply.newBuilder()
             .setCounts(counts)
@@ -276,12 +279,13 @@ public final class EmptyDequeues {
   }
 
   private boolean mayHaveReadyMessages() {
-    return scheduler.isReading() || claimer.countPending() > 0 || scheduler.hasReady();
+    return scheduler.isReading() || acquirer.countPending() > 0 || scheduler.hasReady();
   }
 
   /** Returns whether ready messages cannot be delivered now. Other partitions may have some. */
   private boolean hasStalledMessages() {
-    return scheduler.hasStalledMessages() || claimer.hasUnavailableMessages();
+    return scheduler.hasStalledMessages()
+        || partition.getClusterTimeMillis() < partition.getState().getUnavailableUntilWallMs();
   }
 
   private int getAgeMillis(CallView call) {

@@ -12,7 +12,6 @@ import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * group, which must be open. The reservation ends with the delivery, in the commit that counts the
  * follow-ups. Each request has holds of its own, and releases them if the key has refused it.
  */
-public final class GroupReservations {
+public record GroupReservations(Partition partition, DeliveryTable deliveries) {
   // The indexes of a completion's steps on its partition.
   public static final int RESERVATION_STEP = 1;
   public static final int RELEASE_STEP = 2;
@@ -33,19 +32,20 @@ public final class GroupReservations {
   /** Bounds the row of a delivery whose completions end as unknown, each under a new ID. */
   private static final int MAX_RESERVATION_COUNT = 10 * Limits.MAX_GROUPS_PER_REQUEST;
 
-  private GroupReservations() {}
-
-  public static void reserveGroups(Partition partition, CallView call) {
+  public void reserveGroups(CallView call) {
     Command.ReserveGroups request = call.getCommand().getReserveGroups();
-    Entry task = findTask(partition, request);
+    DeliveryRow task = findTask(request);
     if (request.getIsRelease()) {
-      applyOnce(partition, call, () -> releaseReservations(partition, request));
+      applyOnce(call, () -> releaseReservations(request));
       return;
     }
     if (task != null
-        && !task.getMessage().getTraits().getGroup().equals(request.getReceipt().getGroup())) {
+        && !task.getContent()
+            .getMessage()
+            .getTraits()
+            .getGroup()
+            .equals(request.getReceipt().getGroup())) {
       refuseCall(
-          partition,
           call,
           "The receipt was not issued by "
               + call.describeSubject()
@@ -61,32 +61,31 @@ public final class GroupReservations {
         task == null ? List.of() : request.getGroupsList(),
         admission -> {
           // The record of a released hold must not let a retry complete the task without one.
-          if (isReleased(partition, call)) {
+          if (isReleased(call)) {
             refuseCall(
-                partition,
                 call,
                 "An earlier attempt of this completion was refused; correct it, and use a new request_id");
           } else {
-            applyOnce(partition, call, () -> startReservations(partition, request, admission));
+            applyOnce(call, () -> startReservations(request, admission));
           }
         },
         partition.effects.createFailureHandler(call));
   }
 
-  private static void applyOnce(Partition partition, CallView call, Supplier<Outcome> rule) {
+  private void applyOnce(CallView call, Supplier<Outcome> rule) {
     Outcome outcome = partition.root.getDeduplicator().applyOnce(call, rule);
     if (outcome != null) {
       partition.effects.confirmReply(call, Outcomes.createReply(outcome));
     }
   }
 
-  private static void refuseCall(Partition partition, CallView call, String message) {
+  private void refuseCall(CallView call, String message) {
     partition.effects.confirmReply(
         call, Outcomes.createFailureReply(FailureCode.INVALID_ARGUMENT, message));
   }
 
   /** The keys of a request's steps differ by the steps' indexes. */
-  private static boolean isReleased(Partition partition, CallView call) {
+  private boolean isReleased(CallView call) {
     RequestKey reservation = call.getCommand().getRequest();
     return partition
         .root
@@ -100,15 +99,14 @@ public final class GroupReservations {
   /**
    * The outcome's {@code message_count} is the number of reservations that the request may release.
    */
-  private static Outcome startReservations(
-      Partition partition, Command.ReserveGroups request, Outcome admission) {
-    Entry task = findTask(partition, request);
+  private Outcome startReservations(Command.ReserveGroups request, Outcome admission) {
+    DeliveryRow task = findTask(request);
     if (task == null) {
       // The lease has ended, so the key will refuse the completion or replay it.
       return Outcomes.ACCEPTED;
     }
     List<String> newGroups = request.getGroupsList();
-    List<String> heldGroups = new ArrayList<>(task.getMessage().getHeldGroupsList());
+    List<String> heldGroups = new ArrayList<>(task.getContent().getMessage().getHeldGroupsList());
     heldGroups.addAll(newGroups);
     if (Set.copyOf(heldGroups).size() > Limits.MAX_GROUPS_PER_REQUEST
         || heldGroups.size() > MAX_RESERVATION_COUNT) {
@@ -119,14 +117,14 @@ public final class GroupReservations {
           ? admission
           : GroupRules.decideAdmission(GroupPhase.CLOSED);
     }
-    replaceReservations(partition, task, heldGroups);
+    replaceReservations(task, heldGroups);
     return Outcome.newBuilder().setMessageCount(newGroups.size()).build();
   }
 
-  private static Outcome releaseReservations(Partition partition, Command.ReserveGroups request) {
-    Entry task = findTask(partition, request);
+  private Outcome releaseReservations(Command.ReserveGroups request) {
+    DeliveryRow task = findTask(request);
     if (task != null) {
-      List<String> heldGroups = new ArrayList<>(task.getMessage().getHeldGroupsList());
+      List<String> heldGroups = new ArrayList<>(task.getContent().getMessage().getHeldGroupsList());
       Entry.Builder released = Entry.newBuilder();
       for (String group : request.getGroupsList()) {
         if (heldGroups.remove(group)) {
@@ -134,24 +132,20 @@ public final class GroupReservations {
         }
       }
       partition.groups.endReservations(released.build());
-      replaceReservations(partition, task, heldGroups);
+      replaceReservations(task, heldGroups);
     }
     return Outcomes.ACCEPTED;
   }
 
-  private static void replaceReservations(
-      Partition partition, Entry task, List<String> heldGroups) {
-    Entry.Builder holding = task.toBuilder();
+  private void replaceReservations(DeliveryRow task, List<String> heldGroups) {
+    Entry.Builder holding = task.encodeEntry().toBuilder();
     holding.getMessageBuilder().clearHeldGroups().addAllHeldGroups(heldGroups);
-    partition.replaceDelivery(task, holding.build());
+    deliveries.replaceContent(task, holding.build());
   }
 
-  private static @Nullable Entry findTask(Partition partition, Command.ReserveGroups request) {
+  private @Nullable DeliveryRow findTask(Command.ReserveGroups request) {
     Receipt receipt = request.getReceipt();
-    Entry task = partition.findDelivery(receipt.getSequence());
-    return task != null
-            && TaskRules.isDelivery(task.getMessage(), receipt.getKey(), receipt.getToken())
-        ? task
-        : null;
+    DeliveryRow task = deliveries.findRow(receipt.getSequence());
+    return task != null && task.isDeliveryOf(receipt.getKey(), receipt.getToken()) ? task : null;
   }
 }

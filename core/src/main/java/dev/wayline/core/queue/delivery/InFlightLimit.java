@@ -6,11 +6,9 @@ import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.DeliveryQuota;
-import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.BackgroundJob;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
@@ -41,6 +39,7 @@ public final class InFlightLimit extends BackgroundJob {
   private final Partition partition;
   private final RootView root;
   private final Effects effects;
+  private final DeliveryTable deliveries;
   private final BooleanSupplier hasDemand;
   private final Runnable onSpaceFreed;
 
@@ -51,11 +50,16 @@ public final class InFlightLimit extends BackgroundJob {
   private int[] confirmedQuotas = {};
   private long roundNumber;
 
-  InFlightLimit(Partition partition, BooleanSupplier hasDemand, Runnable onSpaceFreed) {
+  InFlightLimit(
+      Partition partition,
+      DeliveryTable deliveries,
+      BooleanSupplier hasDemand,
+      Runnable onSpaceFreed) {
     super(partition.jobs);
     this.partition = partition;
     this.root = partition.root;
     this.effects = root.getEffects();
+    this.deliveries = deliveries;
     this.hasDemand = hasDemand;
     this.onSpaceFreed = onSpaceFreed;
   }
@@ -74,12 +78,9 @@ public final class InFlightLimit extends BackgroundJob {
     return quota.getQueueVersion() == queue.getVersion() ? quota.getMessageCount() : 0;
   }
 
-  /** The quota can have fallen while the keys of {@code messages} were being acquired. */
-  boolean mayClaim(List<Entry> messages) {
-    return !isEnabled()
-        || partition.getInFlightCount()
-                + messages.stream().mapToInt(MessageRules::countMessages).sum()
-            <= getQuota();
+  /** The quota can have fallen while the keys of the messages were being acquired. */
+  boolean mayClaim(int messageCount) {
+    return !isEnabled() || deliveries.getInFlightCount() + messageCount <= getQuota();
   }
 
   void onDeliveryEnded() {
@@ -95,7 +96,7 @@ public final class InFlightLimit extends BackgroundJob {
             .newReply(call)
             .setCounts(
                 GetQueueResponse.newBuilder()
-                    .setInFlightCount(partition.getInFlightCount())
+                    .setInFlightCount(deliveries.getInFlightCount())
                     .setReadyCount(hasDemand.getAsBoolean() ? 1 : 0))
             .build();
     if (!quota.hasOrder()) {
@@ -147,7 +148,7 @@ public final class InFlightLimit extends BackgroundJob {
     // Without other demand, partition 0 keeps the whole quota for the next enqueue.
     boolean hasOwnDemand =
         hasDemand.getAsBoolean() || usages.stream().skip(1).noneMatch(QuotaRules.Usage::hasDemand);
-    usages.set(0, new QuotaRules.Usage(partition.getInFlightCount(), hasOwnDemand));
+    usages.set(0, new QuotaRules.Usage(deliveries.getInFlightCount(), hasOwnDemand));
     int rotation = (int) Digests.mixBits(root.getClockMillis() / ROTATION_MILLIS) >>> 2;
     int[] quotas = QuotaRules.computeQuotas(queue.getSettings().getMaxInFlight(), usages, rotation);
     if (quotas[0] > ownQuota.getMessageCount()) {

@@ -2,7 +2,6 @@ package dev.wayline.core.queue.delivery;
 
 import dev.wayline.core.proto.MessagePriority;
 import dev.wayline.core.proto.PartitionLoad;
-import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.scaling.PriorityMatchingRules;
 import dev.wayline.core.queue.storage.PriorityRules;
 
@@ -10,7 +9,7 @@ import dev.wayline.core.queue.storage.PriorityRules;
  * Counts a partition's ready messages by priority. Prefetched and unblocked tasks have left their
  * subqueues, but must still attract consumers.
  */
-record PriorityCounts(Partition partition, DeliveryScheduler scheduler) {
+record PriorityCounts(DeliveryScheduler scheduler) {
   /** Returns the highest ready priority. An empty partition has the lowest. */
   MessagePriority findLocalPriority() {
     if (scheduler.countDeliverable() == 0) {
@@ -41,7 +40,7 @@ record PriorityCounts(Partition partition, DeliveryScheduler scheduler) {
 
   private long countReady(MessagePriority priority) {
     return scheduler.getSubqueues().countReady(priority)
-        + partition.getUnclaimedCount(priority)
+        + scheduler.deliveries.getUnclaimedCount(priority)
         + scheduler.blocked.countUnblocked(priority);
   }
 }

@@ -1,8 +1,11 @@
 package dev.wayline.core.queue.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
@@ -13,16 +16,9 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NackReason;
 import dev.wayline.core.proto.Outcome;
-import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.delivery.SettlementRules.Complete;
-import dev.wayline.core.queue.delivery.SettlementRules.Context;
-import dev.wayline.core.queue.delivery.SettlementRules.Ignore;
-import dev.wayline.core.queue.delivery.SettlementRules.Probe;
-import dev.wayline.core.queue.delivery.SettlementRules.Requeue;
-import dev.wayline.core.queue.delivery.SettlementRules.Transition;
-import dev.wayline.core.queue.delivery.SettlementRules.Update;
+import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.queue.storage.MessageIds;
@@ -30,20 +26,24 @@ import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.FanOutLimit;
-import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
+import dev.wayline.core.task.TaskRules;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends and extends deliveries: of plain messages by receipt, and of tasks by their keys' results.
- * It performs the transitions that {@link SettlementRules} decides.
+ * Ends and extends deliveries: of plain messages by receipt, and of tasks by their keys' results. A
+ * task that a consumer may have received stays in flight until its key has confirmed how the lease
+ * ended, so a task in a subqueue has no completion anywhere, and can be purged.
  */
 public final class Settlement {
   private static final int RECOVERY_CONCURRENCY = 64;
+
+  /** How long a message that could not be read waits, so that it takes few turns from others. */
+  private static final int UNREADABLE_DELAY_MILLIS = 5000;
 
   private static final ReceiptResult OK = ReceiptResult.newBuilder().setOk(true).build();
 
@@ -52,15 +52,16 @@ public final class Settlement {
   private final Effects effects;
   private final KeyClient keys;
   private final DeliveryScheduler scheduler;
+  private final DeliveryTable deliveries;
   private final Outbox outbox;
 
-  public Settlement(
-      Partition partition, KeyClient keys, DeliveryScheduler scheduler, Outbox outbox) {
+  Settlement(Partition partition, KeyClient keys, DeliveryScheduler scheduler, Outbox outbox) {
     this.partition = partition;
     this.root = partition.root;
-    this.effects = root.getEffects();
+    this.effects = partition.effects;
     this.keys = keys;
     this.scheduler = scheduler;
+    this.deliveries = scheduler.deliveries;
     this.outbox = outbox;
   }
 
@@ -70,14 +71,7 @@ public final class Settlement {
 
   public void nackMessages(CallView call) {
     Command.Settle nack = call.getCommand().getNack();
-    settleDeliveries(
-        call,
-        nack,
-        message ->
-            applyTransition(
-                message,
-                SettlementRules.nackDelivery(
-                    message, nack.getDurationMs(), nack.getReason(), createContext(message))));
+    settleDeliveries(call, nack, row -> requeueRow(row, nack.getDurationMs(), nack.getReason()));
   }
 
   public void extendVisibility(CallView call) {
@@ -85,144 +79,165 @@ public final class Settlement {
     settleDeliveries(
         call,
         extend,
-        message ->
-            applyTransition(
-                message,
-                SettlementRules.extendDelivery(
-                    message, extend.getDurationMs(), createContext(message))));
+        row -> {
+          row.extendDeadline(root.getClockMillis() + extend.getDurationMs());
+          deliveries.markChanged(row);
+        });
   }
 
   /** Replaces a completed task with its follow-ups, or queues an unfinished one again. */
   public void applyResult(Command.ApplyTaskResult taskResult) {
-    Entry task = partition.findDelivery(taskResult.getResult().getTask().getSequence());
-    if (task != null) {
-      applyTransition(task, SettlementRules.applyResult(task, taskResult, createContext(task)));
+    TaskResult result = taskResult.getResult();
+    DeliveryRow task = deliveries.findRow(result.getTask().getSequence());
+    if (task == null || task.isStaged) {
+      return;
+    }
+    switch (TaskRules.getEffect(task.key, task.getDeliveredToken(), result)) {
+      case COMPLETE -> completeTask(task, taskResult.getFollowUps());
+      case END_DELIVERY -> requeueRow(task, result.getDelayMs(), result.getReason());
+      case NONE -> {}
     }
   }
 
-  /** Ends a delivery that no consumer has received, and that none can receive. */
-  public void requeueDelivery(Entry delivery, int delayMillis) {
-    applyTransition(
-        delivery,
-        SettlementRules.nackDelivery(
-            delivery, delayMillis, NackReason.getDefaultInstance(), createContext(delivery)));
-  }
+  /** A task's lease is its key's, so the deadline of its row only says when to ask the key. */
+  public void expireDelivery(long sequence) {
+    DeliveryRow row = requireNonNull(deliveries.findRow(sequence));
+    if (row.isChanged) {
+      // The table reports the row again at its present deadline.
 
-  public void expireDelivery(Entry delivery) {
-    applyTransition(delivery, SettlementRules.expireDelivery(delivery, createContext(delivery)));
+      deliveries.saveChanges();
+    } else if (row.isTask()) {
+      scheduleProbe(row, SettlementRules.PROBE_TIMEOUT_MILLIS);
+      probeTask(row, () -> {});
+    } else {
+      requeueRow(row, 0, TaskRules.EXPIRY);
+    }
   }
 
   /** Loads the selected keys of tasks in flight: their lost owners may have left results behind. */
   public void recoverTasks(Predicate<RootId> isSelectedKeyRoot) {
-    if (partition.getInFlightCount() == 0) {
+    if (deliveries.getInFlightCount() == 0) {
       return;
     }
-    Predicate<Entry> isSelected =
-        task ->
-            MessageRules.isTask(task)
-                && task.getDeadlineMs() != 0
-                && isSelectedKeyRoot.test(
-                    root.getTopology().getKeyRoot(task.getMessage().getKey()));
-    List<Entry> tasks = partition.listDeliveries().stream().filter(isSelected).toList();
+    List<DeliveryRow> tasks =
+        deliveries.listRows().stream()
+            .filter(row -> row.isTask() && row.deadlineMillis != 0)
+            .filter(task -> isSelectedKeyRoot.test(root.getTopology().getKeyRoot(task.key)))
+            .toList();
     effects.scheduleTask(
         SettlementRules.PROBE_DELAY_MILLIS,
         () ->
             Pipeline.runSteps(
-                Iterables.filter(tasks, task -> findSameDelivery(task) != null),
+                Iterables.filter(tasks, DeliveryRow::isInFlight),
                 RECOVERY_CONCURRENCY,
-                (task, onDone) -> probeTask(task, _ -> onDone.run()),
+                this::probeTask,
                 () -> {}));
   }
 
-  /** Asks the key of {@code task} about its lease, and applies the reply before {@code onReply}. */
-  private void probeTask(Entry task, Consumer<Reply> onReply) {
-    keys.queryKey(
-        task.getMessage().getKey(),
-        Command.newBuilder().setProbeTask(partition.getHolder(task)),
-        effects.guardCallback(
-            answer -> {
-              onTaskProbed(task, answer.reply());
-              onReply.accept(answer.reply());
-            }));
-  }
-
-  private void onTaskProbed(Entry probed, Reply reply) {
-    Entry task = partition.findDelivery(probed.getMessage().getSequence());
-    if (task != null) {
-      long token = probed.getMessage().getToken();
-      Reply admitted =
-          FanOutLimit.tryAdmitFollowUps(root, reply.getApplyTaskResult().getFollowUps())
-              ? reply
-              : Outcomes.createFailureReply(
-                  FailureCode.OVERLOADED, "The server has no memory for the follow-ups");
-      applyTransition(
-          task, SettlementRules.applyProbeReply(task, token, admitted, createContext(task)));
+  /** Ends an unsent delivery whose content could not be read, and frees its key. */
+  void postponeUnreadable(DeliveryRow row, Failure failure) {
+    requeueRow(row, UNREADABLE_DELAY_MILLIS, NackReason.getDefaultInstance());
+    if (row.isTask()) {
+      Command.Builder abandon =
+          Command.newBuilder().setAbandonTask(partition.getHolder(row.sequence, row.token));
+      // Until the commit, another owner of the partition could still replay the claim.
+      effects.afterCommit(() -> keys.queryKey(row.key, abandon, _ -> {}));
+    }
+    if (failure.getCode() != FailureCode.DATA_CORRUPTED) {
+      partition
+          .editState()
+          .setUnavailableUntilWallMs(partition.getClusterTimeMillis() + UNREADABLE_DELAY_MILLIS);
     }
   }
 
-  private @Nullable Entry findSameDelivery(Entry earlier) {
-    QueuedMessage message = earlier.getMessage();
-    return partition.findInFlight(message.getSequence(), message.getAttempt());
+  /** Asks the key of {@code task} about its lease, and applies the reply before {@code onDone}. */
+  private void probeTask(DeliveryRow task, Runnable onDone) {
+    keys.queryKey(
+        task.key,
+        Command.newBuilder().setProbeTask(partition.getHolder(task.sequence, task.token)),
+        answer -> {
+          applyProbeReply(task, answer.reply());
+          onDone.run();
+        });
+  }
+
+  private void applyProbeReply(DeliveryRow task, Reply reply) {
+    switch (SettlementRules.decideProbeReply(task, reply)) {
+      case IGNORE -> {}
+      case PROBE_AGAIN -> scheduleProbe(task, SettlementRules.computeProbeDelayMillis(reply));
+      case EXPIRE -> requeueRow(task, 0, TaskRules.EXPIRY);
+      case APPLY_RESULT -> {
+        if (FanOutLimit.tryAdmitFollowUps(root, reply.getApplyTaskResult().getFollowUps())) {
+          applyResult(reply.getApplyTaskResult());
+        } else {
+          scheduleProbe(task, SettlementRules.PROBE_DELAY_MILLIS);
+        }
+      }
+    }
+  }
+
+  /** The row is saved at once, since no commit may follow, and the table has the timer. */
+  private void scheduleProbe(DeliveryRow task, long delayMillis) {
+    task.deadlineMillis = root.getClockMillis() + delayMillis;
+    deliveries.markChanged(task);
+    deliveries.saveChanges();
   }
 
   /** Applies {@code action} to each current delivery. */
-  private void settleDeliveries(CallView call, Command.Settle request, Consumer<Entry> action) {
+  private void settleDeliveries(
+      CallView call, Command.Settle request, Consumer<DeliveryRow> action) {
     Outcome outcome =
-        root.getDeduplicator()
-            .applyOnce(
-                call,
-                () -> {
-                  Outcome.Builder result = Outcome.newBuilder();
-                  for (int index = 0; index < request.getReceiptsCount(); index++) {
-                    int batchCount =
-                        call.getCommand().hasAck() ? removeWholeBatch(request, index) : 0;
-                    if (batchCount > 0) {
-                      index += batchCount - 1;
-                      continue;
-                    }
-                    Entry message = findPlainDelivery(request.getReceipts(index));
-                    if (message == null) {
-                      result.addFencedReceiptIndexes(index);
-                    } else {
-                      action.accept(message);
-                    }
-                  }
-                  return result.build();
-                });
+        root.getDeduplicator().applyOnce(call, () -> applyReceipts(call, request, action));
     if (outcome != null) {
       effects.confirmReply(call, describeResults(call, request, outcome));
     }
   }
 
-  /**
-   * Removes a batch whose receipts follow in order from {@code start}, and returns its size or 0.
-   */
-  private int removeWholeBatch(Command.Settle ack, int start) {
-    long firstSequence = ack.getReceipts(start).getSequence();
-    Entry batch = partition.findDelivery(firstSequence);
-    if (batch == null
-        || !MessageRules.isBatch(batch)
-        || !MessageRules.isInFlight(batch)
-        || start + MessageRules.countMessages(batch) > ack.getReceiptsCount()) {
-      return 0;
-    }
-    int count = MessageRules.countMessages(batch);
-    for (int index = 0; index < count; index++) {
-      Receipt receipt = ack.getReceipts(start + index);
-      if (receipt.getSequence() != firstSequence + index
-          || receipt.getAttempt() != batch.getMessage().getAttempt()
-          || !hasSameNonce(receipt, batch)) {
-        return 0;
+  private Outcome applyReceipts(
+      CallView call, Command.Settle request, Consumer<DeliveryRow> action) {
+    Outcome.Builder outcome = Outcome.newBuilder();
+    for (int index = 0; index < request.getReceiptsCount(); ) {
+      DeliveryRow row = call.getCommand().hasAck() ? findWholeBatch(request, index) : null;
+      row = row != null ? row : findPlainDelivery(request.getReceipts(index));
+      if (row == null) {
+        outcome.addFencedReceiptIndexes(index++);
+      } else {
+        action.accept(row);
+        index += row.messageCount;
       }
     }
-    removeAcknowledged(batch);
-    return count;
+    return outcome.build();
   }
 
-  private void removeAcknowledged(Entry delivery) {
-    partition.replaceDelivery(delivery, null);
-    partition.groups.countEvent(delivery, GroupEvent.DONE);
-    scheduler.limit.onDeliveryEnded();
+  /** Returns the batch whose receipts follow in order from {@code start}, if there is one. */
+  private @Nullable DeliveryRow findWholeBatch(Command.Settle ack, int start) {
+    DeliveryRow batch = deliveries.findRow(ack.getReceipts(start).getSequence());
+    if (batch == null
+        || !batch.isInFlight()
+        || start + batch.messageCount > ack.getReceiptsCount()) {
+      return null;
+    }
+    for (int index = 0; index < batch.messageCount; index++) {
+      Receipt receipt = ack.getReceipts(start + index);
+      if (receipt.getSequence() != batch.sequence + index
+          || receipt.getAttempt() != batch.attempt
+          || !isPlainReceipt(receipt, batch)) {
+        return null;
+      }
+    }
+    return batch;
+  }
+
+  private @Nullable DeliveryRow findPlainDelivery(Receipt receipt) {
+    DeliveryRow row = deliveries.findInFlight(receipt.getSequence(), receipt.getAttempt());
+    return row != null && isPlainReceipt(receipt, row) ? row : null;
+  }
+
+  private static boolean isPlainReceipt(Receipt receipt, DeliveryRow row) {
+    // Below feature level 4 the token is the nonce. Release 0.4.0 drops it when it splits a batch.
+    return !row.isTask()
+        && receipt.getDeliveryNonce() == row.nonce
+        && (row.token == 0 || row.token == receipt.getToken());
   }
 
   private Reply describeResults(CallView call, Command.Settle request, Outcome outcome) {
@@ -243,71 +258,51 @@ public final class Settlement {
             ReceiptResult.newBuilder().setError(Failures.create(FailureCode.FENCED, message)));
         continue;
       }
-      Entry extended = call.getCommand().hasExtend() ? findPlainDelivery(receipt) : null;
+      DeliveryRow extended = call.getCommand().hasExtend() ? findPlainDelivery(receipt) : null;
       response.addResults(
           extended == null
               ? OK
               : OK.toBuilder()
-                  .setValidForMs(
-                      call.getMillisUntil(
-                          root.putNewRevision(
-                              partition.getDeliveryKey(receipt.getSequence()), extended)))
+                  .setValidForMs(call.getMillisUntil(deliveries.reportValidity(extended)))
                   .build());
     }
     return Reply.newBuilder().setReceipts(response).build();
   }
 
-  private @Nullable Entry findPlainDelivery(Receipt receipt) {
-    Entry message = partition.findInFlight(receipt.getSequence(), receipt.getAttempt());
-    return message == null || MessageRules.isTask(message) || !hasSameNonce(receipt, message)
-        ? null
-        : message;
-  }
-
-  private static boolean hasSameNonce(Receipt receipt, Entry delivery) {
-    // Below feature level 4 the token is the nonce. Release 0.4.0 drops it when it splits a batch.
-    long token = delivery.getMessage().getToken();
-    return receipt.getDeliveryNonce() == delivery.getMessage().getDeliveryNonce()
-        && (token == 0 || token == receipt.getToken());
-  }
-
-  private Context createContext(Entry delivery) {
-    return new Context(
-        partition.getQueue().getSettings(),
-        root.getClockMillis(),
-        partition.getClusterTimeMillis(),
-        partition.unsent.containsDelivery(delivery));
-  }
-
-  private void applyTransition(Entry delivery, Transition transition) {
-    switch (transition) {
-      case Ignore() -> {}
-      case Update(Entry next) -> partition.replaceDelivery(delivery, next);
-      case Probe(Entry next) -> {
-        partition.replaceDelivery(delivery, next);
-        probeTask(next, _ -> {});
-      }
-      case Complete(ByteString sentFollowUps) -> {
-        ByteString followUps = partition.groups.inheritGroup(delivery, sentFollowUps);
-        partition.groups.countCompletion(delivery, followUps);
-        partition.replaceDelivery(delivery, null);
-        scheduler.getSubqueues().sequencer.endHead(delivery);
-        outbox.addFollowUps(partition.getReference().getHigh(), followUps);
-        onDeliveryEnded(delivery);
-      }
-      case Requeue(List<Entry> messages) -> {
-        partition.replaceDelivery(delivery, null);
-        messages.forEach(scheduler::requeueMessage);
-        onDeliveryEnded(delivery);
-      }
-    }
-  }
-
-  private void onDeliveryEnded(Entry delivery) {
-    partition.unsent.recordEnd(delivery);
-    partition.groups.endReservations(delivery);
+  private void removeAcknowledged(DeliveryRow row) {
+    deliveries.removeRow(row);
+    partition.groups.countEvent(row.getContent(), GroupEvent.DONE);
     scheduler.limit.onDeliveryEnded();
-    scheduler.unlockUnlessOrdered(delivery);
+  }
+
+  /** The follow-ups enter the outbox in the commit that removes the task. */
+  private void completeTask(DeliveryRow task, ByteString sentFollowUps) {
+    Entry content = task.getContent();
+    ByteString followUps = partition.groups.inheritGroup(content, sentFollowUps);
+    partition.groups.countCompletion(content, followUps);
+    deliveries.removeRow(task);
+    scheduler.getSubqueues().sequencer.endHead(content);
+    outbox.addFollowUps(partition.getReference().getHigh(), followUps);
+    finishDelivery(content);
+  }
+
+  /** Stores the row's messages as retries or dead letters. */
+  private void requeueRow(DeliveryRow row, int delayMillis, NackReason reason) {
+    List<Entry> messages =
+        SettlementRules.endAttempt(
+            row,
+            reason,
+            partition.getQueue().getSettings(),
+            MessageRules.computeDueWallMillis(partition.getClusterTimeMillis(), delayMillis));
+    deliveries.removeRow(row);
+    messages.forEach(scheduler::requeueMessage);
+    finishDelivery(row.getContent());
+  }
+
+  private void finishDelivery(Entry content) {
+    partition.groups.endReservations(content);
+    scheduler.limit.onDeliveryEnded();
+    scheduler.unlockUnlessOrdered(content);
     effects.requestCommit();
   }
 }

@@ -1,22 +1,14 @@
 package dev.wayline.core.queue.delivery;
 
-import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.QueueSettings;
-import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NackReason;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.TaskResult;
 import dev.wayline.core.queue.storage.MessageRules;
-import dev.wayline.core.task.TaskRules;
 import java.util.List;
 
-/**
- * How a delivery ends or is extended, as pure functions of its row. A task that a consumer may have
- * received stops being in flight only when its key has confirmed how the lease ended, so a task in
- * a subqueue has no completion anywhere, and can be purged.
- */
+/** How a delivery ends, as pure functions of its row. */
 final class SettlementRules {
   /** The time after which a task's key is asked again, if it has not answered. */
   static final int PROBE_TIMEOUT_MILLIS = 5000;
@@ -33,79 +25,38 @@ final class SettlementRules {
 
   private SettlementRules() {}
 
-  /**
-   * What a rule needs besides the delivery's row.
-   *
-   * @param clockMillis the root's logical clock
-   * @param isUnsent whether no reply has contained the delivery, so that it uses no attempt
-   */
-  record Context(QueueSettings settings, long clockMillis, long wallMillis, boolean isUnsent) {}
-
-  /** A change of a delivery's row, and its effects. */
-  sealed interface Transition {}
-
-  /** The event concerns an earlier delivery, or another task. */
-  record Ignore() implements Transition {}
-
-  /** The row becomes {@code next}. */
-  record Update(Entry next) implements Transition {}
-
-  /** The row becomes {@code next}, and its key is asked about the lease. */
-  record Probe(Entry next) implements Transition {}
-
-  /** The row is removed, and {@code followUps} enter the outbox in the same commit. */
-  record Complete(ByteString followUps) implements Transition {}
-
-  /** The row is removed, and {@code messages} enter their subqueues, as retries or dead letters. */
-  record Requeue(List<Entry> messages) implements Transition {}
-
-  static Transition nackDelivery(
-      Entry delivery, int delayMillis, NackReason reason, Context context) {
-    long dueWallMillis = MessageRules.computeDueWallMillis(context.wallMillis, delayMillis);
-    List<Entry> messages =
-        MessageRules.isBatch(delivery) ? MessageRules.splitBatch(delivery) : List.of(delivery);
-    return new Requeue(
-        messages.stream()
-            .map(message -> countAttempt(message, reason, context.isUnsent))
-            .map(message -> MessageRules.endDelivery(message, context.settings, dueWallMillis))
-            .map(message -> explainDeadLetter(message, reason))
-            .toList());
+  /** What follows from a key's reply to the probe of a task's lease. */
+  enum ProbeDecision {
+    /** The delivery has ended meanwhile. */
+    IGNORE,
+    PROBE_AGAIN,
+    APPLY_RESULT,
+    /** The key has neither the lease nor a result. */
+    EXPIRE
   }
 
-  static Transition extendDelivery(Entry delivery, int durationMillis, Context context) {
-    return new Update(MessageRules.extendDelivery(delivery, context.clockMillis + durationMillis));
+  /** Returns the messages of {@code row}, which is in flight, as retries or dead letters. */
+  static List<Entry> endAttempt(
+      DeliveryRow row, NackReason reason, QueueSettings settings, long dueWallMillis) {
+    return MessageRules.splitIfBatch(row.encodeEntry()).stream()
+        .map(message -> countAttempt(message, reason, row.state == DeliveryState.UNSENT))
+        .map(message -> MessageRules.endDelivery(message, settings, dueWallMillis))
+        .map(message -> explainDeadLetter(message, reason))
+        .toList();
   }
 
-  /** A task's lease is its key's, so the deadline of its row only says when to ask the key. */
-  static Transition expireDelivery(Entry delivery, Context context) {
-    return MessageRules.isTask(delivery)
-        ? new Probe(
-            MessageRules.extendDelivery(delivery, context.clockMillis + PROBE_TIMEOUT_MILLIS))
-        : nackDelivery(delivery, 0, TaskRules.EXPIRY, context);
-  }
-
-  static Transition applyResult(Entry task, Command.ApplyTaskResult taskResult, Context context) {
-    TaskResult result = taskResult.getResult();
-    return switch (TaskRules.getEffect(task.getMessage(), result)) {
-      case COMPLETE -> new Complete(taskResult.getFollowUps());
-      case END_DELIVERY -> nackDelivery(task, result.getDelayMs(), result.getReason(), context);
-      case NONE -> new Ignore();
-    };
-  }
-
-  /** Applies the key's {@code reply} to a probe of the lease with {@code probedToken}. */
-  static Transition applyProbeReply(Entry task, long probedToken, Reply reply, Context context) {
-    if (!MessageRules.isInFlight(task) || task.getMessage().getToken() != probedToken) {
-      return new Ignore();
+  static ProbeDecision decideProbeReply(DeliveryRow task, Reply reply) {
+    if (!task.isInFlight()) {
+      return ProbeDecision.IGNORE;
     }
     if (reply.hasFailure() || reply.getToken() != 0) {
-      long delayMillis =
-          reply.hasFailure() ? PROBE_DELAY_MILLIS : reply.getValidForMs() + EXPIRY_MARGIN_MILLIS;
-      return new Update(task.toBuilder().setDeadlineMs(context.clockMillis + delayMillis).build());
+      return ProbeDecision.PROBE_AGAIN;
     }
-    return reply.hasApplyTaskResult()
-        ? applyResult(task, reply.getApplyTaskResult(), context)
-        : nackDelivery(task, 0, TaskRules.EXPIRY, context);
+    return reply.hasApplyTaskResult() ? ProbeDecision.APPLY_RESULT : ProbeDecision.EXPIRE;
+  }
+
+  static long computeProbeDelayMillis(Reply reply) {
+    return reply.hasFailure() ? PROBE_DELAY_MILLIS : reply.getValidForMs() + EXPIRY_MARGIN_MILLIS;
   }
 
   /** An earlier attempt's error would mislead whoever reads the dead letter. */

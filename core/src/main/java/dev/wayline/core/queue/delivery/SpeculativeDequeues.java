@@ -1,19 +1,13 @@
 package dev.wayline.core.queue.delivery;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Entry;
 import dev.wayline.core.queue.partition.Partition;
-import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.RootView;
-import dev.wayline.core.task.KeyClient;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.ObjIntConsumer;
 
 /**
  * Holds a {@code next} that was sent together with its completion on another root, until the key's
@@ -25,20 +19,17 @@ public final class SpeculativeDequeues {
   /** Bounds how long the {@code next} of a refused completion is kept. */
   private static final long TIMEOUT_MILLIS = 1000;
 
-  private final Partition partition;
   private final RootView root;
   private final Effects effects;
-  private final KeyClient keys;
-  private final ObjIntConsumer<Entry> requeueDelivery;
+
+  private final DeliveryTable deliveries;
   private final Map<Long, Runnable> dequeuesByRequestHash = new HashMap<>(0);
 
-  public SpeculativeDequeues(
-      Partition partition, KeyClient keys, ObjIntConsumer<Entry> requeueDelivery) {
-    this.partition = partition;
+  SpeculativeDequeues(Partition partition, DeliveryTable deliveries) {
+
     this.root = partition.root;
     this.effects = root.getEffects();
-    this.keys = keys;
-    this.requeueDelivery = requeueDelivery;
+    this.deliveries = deliveries;
   }
 
   /** Runs {@code dequeue} once the completion of {@code call} is confirmed, or else refuses it. */
@@ -50,7 +41,7 @@ public final class SpeculativeDequeues {
     if (root.getDeduplicator().hasRecord(call)) {
       effects.sendFailure(
           call, FailureCode.OUTCOME_UNKNOWN, "may have taken messages in another copy");
-    } else if (partition.findInFlight(completion.getSequence(), completion.getAttempt()) == null
+    } else if (deliveries.findInFlight(completion.getSequence(), completion.getAttempt()) == null
         || dequeuesByRequestHash.putIfAbsent(requestHash, dequeue) != null) {
       DequeueResponder.refuseAsEarly(effects, call);
     } else {
@@ -69,17 +60,6 @@ public final class SpeculativeDequeues {
     Runnable dequeue = dequeuesByRequestHash.remove(requestHash);
     if (dequeue != null) {
       dequeue.run();
-    }
-  }
-
-  /** Ends a delivery that no reply has contained, and frees its key. */
-  void withdrawDelivery(Entry delivery, int delayMillis) {
-    requeueDelivery.accept(
-        requireNonNull(partition.findDelivery(delivery.getMessage().getSequence())), delayMillis);
-    if (MessageRules.isTask(delivery)) {
-      Command.Builder abandon = Command.newBuilder().setAbandonTask(partition.getHolder(delivery));
-      // Until the commit, another owner of the partition could still replay the claim.
-      effects.afterCommit(() -> keys.queryKey(delivery.getMessage().getKey(), abandon, _ -> {}));
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.queue.delivery.Claimer;
 import dev.wayline.core.queue.delivery.ConsumerQueue;
 import dev.wayline.core.queue.delivery.LoadReporter;
 import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
@@ -279,7 +280,7 @@ public final class Enqueuer {
               ? batch.toBuilder().setMessageCount(share).build()
               : batch);
     }
-    if (consumers.claimer.hasRemoteKeys() && consumers.countIdle() > 0) {
+    if (consumers.acquirer.hasDurableGrants() && consumers.countIdle() > 0) {
       appender.closeBatch();
     }
     return firstSequence;
@@ -296,7 +297,7 @@ public final class Enqueuer {
             && !enqueue.getCommonKey().isEmpty()
             && batch.getDelayMs() == 0
             && !QueueRoutes.hasOnePartition(partition.getQueue().getSettings())
-            && !consumers.claimer.isThrottled()
+            && !consumers.acquirer.isThrottled()
             && !consumers.scheduler.blocked.isBusy(enqueue.getCommonKey());
     CallView consumer = isEligible ? consumers.pollIdleWaiter() : null;
     if (consumer == null) {
@@ -308,8 +309,7 @@ public final class Enqueuer {
         new EnqueuedBatches.Reader(batch.getData(), 0).readMessage();
     TakenMessage task =
         message.toTaken(Payload.getDefaultInstance(), sequence, 0, batch.getTraits());
-    consumers.scheduler.blocked.lockKey(task.entry());
-    Runnable onPublished = consumers.claimer.startDelivery(consumer, List.of(task));
+    Claimer.StagedTask staged = consumers.claimer.startStagedClaim(consumer, task);
     locateBatches(
         call,
         enqueue.getBatchesList(),
@@ -322,8 +322,8 @@ public final class Enqueuer {
                   load.recordBatch(batch);
                   partition.groups.countEvent(task.entry(), GroupEvent.ARRIVED);
                   Payload payload = batches.getFirst().toPayload(batch.getData());
-                  partition.replaceDelivery(
-                      null,
+                  consumers.scheduler.deliveries.publishRow(
+                      staged.row(),
                       message
                           .toTaken(
                               payload,
@@ -334,7 +334,7 @@ public final class Enqueuer {
                   return Outcome.newBuilder().setFirstSequence(sequence).build();
                 });
           }
-          onPublished.run();
+          staged.onWriteEnded().run();
           if (batches == null) {
             enqueueMessages(call);
           }

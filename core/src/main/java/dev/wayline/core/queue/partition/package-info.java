@@ -1,6 +1,5 @@
 /**
- * The state that the parts of one partition share: its counters, its deliveries and its groups'
- * counts.
+ * The state that the parts of one partition share: its counters and its groups' counts.
  *
  * <p>A group's counts change in the same commit as its messages. Of {@code queue}, it imports
  * {@code storage} and {@code scaling}.

@@ -162,27 +162,6 @@ public final class MessageRules {
     return new TakenMessage(entry.build(), message.body());
   }
 
-  public static Entry claimMessage(Entry entry, long token, long nonce, long deadlineMillis) {
-    QueuedMessage message = entry.getMessage();
-    return entry.toBuilder()
-        .setMessage(
-            message.toBuilder()
-                .setStatus(Status.IN_FLIGHT)
-                .setAttempt(message.getAttempt() + 1)
-                .setToken(token)
-                .setDeliveryNonce(nonce)
-                .clearDueWallMs())
-        .setDeadlineMs(deadlineMillis)
-        .build();
-  }
-
-  /** The deadline always changes, so that an expired one is scheduled again. */
-  public static Entry extendDelivery(Entry entry, long deadlineMillis) {
-    return entry.toBuilder()
-        .setDeadlineMs(Math.max(entry.getDeadlineMs() + 1, deadlineMillis))
-        .build();
-  }
-
   public static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
     QueuedMessage.Builder message =
         entry.getMessage().toBuilder().clearHeldGroups().clearDeliveryNonce();

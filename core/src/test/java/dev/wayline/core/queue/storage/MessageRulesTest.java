@@ -6,6 +6,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.proto.EnqueuedBatch;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.queue.delivery.ClaimedRows;
 import org.junit.jupiter.api.Test;
 
 class MessageRulesTest {
@@ -50,15 +51,8 @@ class MessageRulesTest {
   }
 
   @Test
-  void lateShortExtensionDoesNotUndoALongOne() {
-    message = MessageRules.extendDelivery(MessageRules.claimMessage(message, 0, 0, 1_000), 9_000);
-    assertThat(message.getDeadlineMs()).isEqualTo(9_000);
-    assertThat(MessageRules.extendDelivery(message, 2_000).getDeadlineMs()).isEqualTo(9_001);
-  }
-
-  @Test
   void endedDeliveryKeepsItsTokenAndLosesItsDeadline() {
-    Entry delivery = MessageRules.claimMessage(message, 7, 0, 1_000);
+    Entry delivery = ClaimedRows.claimEntry(message, 7, 1_000);
     assertThat(MessageRules.isInFlight(delivery)).isTrue();
     Entry ended = MessageRules.endDelivery(delivery, QueueSettings.getDefaultInstance(), 0);
     assertThat(MessageRules.isInFlight(ended)).isFalse();
@@ -90,7 +84,7 @@ class MessageRulesTest {
   private SubqueueKind failDelivery(int maxAttempts, int delayMillis) {
     message =
         MessageRules.endDelivery(
-            MessageRules.claimMessage(MessageRules.takeMessage(message), 0, 0, 1),
+            ClaimedRows.claimEntry(MessageRules.takeMessage(message), 0, 1),
             QueueSettings.newBuilder().setMaxAttempts(maxAttempts).build(),
             MessageRules.computeDueWallMillis(1_000, delayMillis));
     return MessageRules.selectSubqueue(message);
