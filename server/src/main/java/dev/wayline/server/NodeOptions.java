@@ -23,8 +23,10 @@ final class NodeOptions {
    * latency. It is off until it has passed the tests of faults on real processes, so turn it on
    * only for a benchmark. See journal/decisions/commit-log.md.
    */
-  private static final boolean USES_COMMIT_LOG =
-      Boolean.getBoolean("wayline.unsupported.commitLog");
+  static final CommitLogMode COMMIT_LOG_MODE =
+      Boolean.getBoolean("wayline.unsupported.commitLog")
+          ? CommitLogMode.UNDER_LOAD
+          : CommitLogMode.NEVER;
 
   @Option(
       names = "--advertise",
@@ -93,6 +95,6 @@ final class NodeOptions {
         NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
         NodeConfig.DEFAULT_CHUNK_BYTES,
         CoreLimits.forHeap(Runtime.getRuntime().maxMemory()),
-        USES_COMMIT_LOG ? CommitLogMode.UNDER_LOAD : CommitLogMode.NEVER);
+        COMMIT_LOG_MODE);
   }
 }

@@ -270,7 +270,8 @@ final class WarmUpCluster implements WarmUp {
             limits.blockBytes(),
             limits.segmentBytes(),
             PARTITION_WORK_PER_SECOND,
-            limits.shrinkDelayMillis()));
+            limits.shrinkDelayMillis()),
+        NodeOptions.COMMIT_LOG_MODE);
   }
 
   private static HostAndPort toHostAndPort(InetSocketAddress address) {
