@@ -17,7 +17,7 @@ import weakref
 from concurrent.futures import Future
 
 import pytest
-from fake_cluster import DISCONNECT, create_failure
+from fake_cluster import DISCONNECT, Reply, create_failure
 from support import wait_until
 
 import wayline
@@ -363,6 +363,23 @@ def test_exit_from_a_signal_handler_ends_the_worker(fake, queue, handle_signal):
     finally:
         signal.signal(signal.SIGUSR1, previous_handler)
     assert fake.get_values("nack", "delay_ms") == [0]
+
+
+def test_ack_waits_only_after_a_message_that_came_quickly(fake, queue):
+    stop = threading.Event()
+    body = {"messages": [{**DELIVERY, "key": ""}]}
+    fake.set_replies("dequeue", Reply(body=body, delay=1.0), body)
+    fake.set_replies("ack", {"results": [{"ok": True}]})
+
+    def handle_message(task):
+        # A busy machine can delay any one poll.
+        if any(waits := fake.get_values("ack", "wait_ms")) or len(waits) == 20:
+            stop.set()
+
+    queue.run_worker(handle_message, stop=stop)
+    waits = fake.get_values("ack", "wait_ms")
+    assert waits[0] is None
+    assert 1000 in waits
 
 
 def test_worker_takes_next_tasks_and_hints_with_completions_until_it_stops(fake, queue):

@@ -11,7 +11,7 @@ from ._errors import LeaseLostError, WaylineError
 from ._lease_backup import LeaseBackup
 from ._long_wait import LongWait
 from ._models import Completion
-from ._protocol import Json, compute_wait_ms, encode_ttl
+from ._protocol import MAX_ACK_WAIT, Json, compute_wait_ms, encode_ttl
 from ._refunds import create_refund
 from ._task import Task
 
@@ -42,6 +42,8 @@ class Consumer:
         self._get_owner = get_owner
         self._partition = 0
         self._open_completion: Request | None = None
+        # Whether an ack should wait for the next message. A wait that finds none costs a write.
+        self._is_queue_busy = False
 
     def poll_deliveries(
         self, max_messages: int, visibility: float, wait: float | None
@@ -99,8 +101,10 @@ class Consumer:
             if publish_attempt:
                 publish_attempt(path, fields)
 
+        # The message's renewals go on until the response.
+        ack_wait = min(MAX_ACK_WAIT, visibility / 6) if self._is_queue_busy else 0
         response, sent_at = task._send_completion(
-            completion, self._create_fields(1, visibility), record_attempt
+            completion, self._create_fields(1, visibility), record_attempt, ack_wait
         )
         dequeued = response.get("next") or {}
         self._follow_hint(dequeued)
@@ -134,6 +138,7 @@ class Consumer:
     def _create_task(
         self, deliveries: list[Json], sent_at: float, visibility: float
     ) -> Task | None:
+        self._is_queue_busy = read_clock() - sent_at < MAX_ACK_WAIT
         for delivery in deliveries:
             try:
                 return Task(

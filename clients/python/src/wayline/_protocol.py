@@ -22,6 +22,7 @@ MAX_STATE_BYTES = 1 << 30
 
 # Below the server's limit of 60 s, because a frozen server is noticed only when a poll ends.
 MAX_POLL_DURATION = 10.0
+MAX_ACK_WAIT = 1.0
 
 
 def encode_duration(name: str, seconds: float) -> int:

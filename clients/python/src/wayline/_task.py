@@ -143,8 +143,12 @@ class Task(LeaseHandle):
         completion: Completion,
         next_fields: Json | None = None,
         record_attempt: Callable[[str, Json], None] | None = None,
+        ack_wait: float = 0,
     ) -> tuple[Json, float]:
-        """Returns the response and its send time. `next_fields` ask for the next delivery."""
+        """Returns the response and its send time.
+
+        `next_fields` ask for the next delivery, for which an ack waits up to `ack_wait` seconds.
+        """
         # If this call fails, an empty completion at the block's end would drop its follow-ups.
         self._needs_completion = False
         fields: Json = {
@@ -162,6 +166,8 @@ class Task(LeaseHandle):
         if next_fields and len(json.dumps(fields)) <= _MAX_BYTES_WITH_NEXT:
             request.record_attempt = record_attempt
             request.fields["next"] = next_fields
+            if ack_wait and not self.key:
+                request.fields["wait_ms"] = int(ack_wait * 1000)
             request.create_refund = functools.partial(create_refund, self._queue_path)
         request.is_resumable = True
         request.attempt_timeout = compute_attempt_timeout(self._visibility)

@@ -44,6 +44,9 @@ public final class Limits {
   public static final int MAX_DELAY_MILLIS = 14 * 24 * 3_600_000;
   public static final int MAX_WAIT_MILLIS = 60_000;
 
+  /** The wait of an ack's {@code next}. Nothing cancels it, so it also delays a drain. */
+  public static final int MAX_ACK_WAIT_MILLIS = 1_000;
+
   /** Applies to one key, and to one queue partition. */
   public static final int MAX_WAITER_COUNT = 100_000;
 

@@ -2,6 +2,7 @@ package dev.wayline.client;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteResponse;
 import dev.wayline.api.v1.ConfigureQueueRequest;
@@ -143,6 +144,13 @@ public final class WorkQueue {
   public Outcome<Optional<ReceivedMessage>> completeAndDequeue(
       ReceivedMessage message, Completion completion, Duration visibility)
       throws IOException, InterruptedException {
+    return completeAndDequeue(message, completion, visibility, /* mayWait= */ false);
+  }
+
+  /** With {@code mayWait}, the ack of a message without a key waits briefly for the next one. */
+  Outcome<Optional<ReceivedMessage>> completeAndDequeue(
+      ReceivedMessage message, Completion completion, Duration visibility, boolean mayWait)
+      throws IOException, InterruptedException {
     if (!message.queue.equals(name)) {
       throw new IllegalArgumentException(
           "message is from queue \"%s\", not \"%s\"".formatted(message.queue, name));
@@ -158,6 +166,10 @@ public final class WorkQueue {
             ? request.getAckBuilder().getNextBuilder()
             : request.getCompleteBuilder().getNextBuilder();
     next.setMaxMessages(1).setVisibilityMs(visibilityMillis).setOwner(client.owner);
+    if (mayWait && request.hasAck()) {
+      // The message's renewals go on until the response.
+      request.getAckBuilder().setWaitMs(Math.min(Limits.MAX_ACK_WAIT_MILLIS, visibilityMillis / 6));
+    }
     boolean isHeld = message.renewer.awaitResumption();
     message.renewer.beginEnding();
     try {

@@ -161,7 +161,14 @@ public final class Worker implements AutoCloseable {
       return Optional.empty();
     }
     if (!stopping) {
-      return thread.threadQueue.completeAndDequeue(message, completion, visibility).getOrThrow();
+      long startNanos = System.nanoTime();
+      Optional<ReceivedMessage> next =
+          thread
+              .threadQueue
+              .completeAndDequeue(message, completion, visibility, thread.isQueueBusy)
+              .getOrThrow();
+      thread.recordReception(startNanos, next.isPresent());
+      return next;
     }
     message.complete(completion).getOrThrow();
     return Optional.empty();
@@ -200,6 +207,10 @@ public final class Worker implements AutoCloseable {
     private Subprocesses.@Nullable ThreadState subprocessState;
     private boolean polling;
     private boolean hasLastAttemptFailed;
+
+    /** Whether an ack should wait for the next message. A wait that finds none costs a write. */
+    private boolean isQueueBusy;
+
     private volatile @Nullable HandlerCall currentCall;
 
     /** The message whose handler has returned, until its completion ends. */
@@ -307,7 +318,10 @@ public final class Worker implements AutoCloseable {
         Thread.sleep(failureBackoff.drawPause().toMillis());
       }
       try {
-        return threadQueue.dequeue(1, visibility, POLL_WAIT).getOrThrow();
+        long startNanos = System.nanoTime();
+        List<ReceivedMessage> messages = threadQueue.dequeue(1, visibility, POLL_WAIT).getOrThrow();
+        recordReception(startNanos, !messages.isEmpty());
+        return messages;
       } catch (WaylineException e) {
         FailureCode code = e.getFailure().getCode();
         // A damaged object does not affect the queue's other messages.
@@ -320,6 +334,13 @@ public final class Worker implements AutoCloseable {
         Thread.sleep(ThreadLocalRandom.current().nextLong(500, 1_500));
         return List.of();
       }
+    }
+
+    private void recordReception(long startNanos, boolean hasMessage) {
+      boolean wasFast =
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+              < Limits.MAX_ACK_WAIT_MILLIS;
+      isQueueBusy = hasMessage && wasFast;
     }
 
     private void setPolling(boolean polling) {

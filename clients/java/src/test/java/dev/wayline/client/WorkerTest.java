@@ -196,6 +196,25 @@ final class WorkerTest extends ClientTestBase {
   }
 
   @Test
+  void ackWaitsOnlyAfterAMessageThatCameQuickly() throws Exception {
+    startWorker(message -> new Completion());
+
+    var slowPoll = server.takeCall();
+    Thread.sleep(Limits.MAX_ACK_WAIT_MILLIS);
+    slowPoll.sendResponse(createDelivery("", 1, 60_000));
+    // A busy machine can delay any one poll.
+    do {
+      server.takeCall().sendResponse(createDelivery("", 1, 60_000));
+    } while (server.getRequests(ACK).stream().allMatch(ack -> ack.getAck().getWaitMs() == 0)
+        && server.getRequests(ACK).size() < 20);
+
+    assertThat(server.getRequests(ACK))
+        .extracting(ack -> ack.getAck().getWaitMs())
+        .startsWith(0)
+        .contains(Limits.MAX_ACK_WAIT_MILLIS);
+  }
+
+  @Test
   void returnAfterLocalExpiryIsNotCompleted() throws Exception {
     assertNotCompleted(
         message -> {

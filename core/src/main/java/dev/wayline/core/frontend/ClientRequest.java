@@ -130,10 +130,14 @@ final class ClientRequest implements Cancellable {
 
   void setWait(int requestedMillis) {
     Validation.checkRange("wait_ms", requestedMillis, 0, Limits.MAX_WAIT_MILLIS);
-    waitMillis =
-        Math.min(
-            requestedMillis,
-            Math.max(requestedTimeoutMillis - COMMIT_RESERVE_MILLIS, requestedTimeoutMillis / 2));
+    waitMillis = limitWait(requestedMillis);
+  }
+
+  /** Returns the part of {@code requestedMillis} that leaves time for a commit. */
+  int limitWait(int requestedMillis) {
+    return Math.min(
+        requestedMillis,
+        Math.max(requestedTimeoutMillis - COMMIT_RESERVE_MILLIS, requestedTimeoutMillis / 2));
   }
 
   /** Lets the timeout count from when the request had arrived in full, at the latest from now. */

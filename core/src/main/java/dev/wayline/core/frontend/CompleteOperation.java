@@ -84,7 +84,7 @@ final class CompleteOperation {
         Command.Complete.newBuilder().setHolder(ReceiptOperations.getHolder(queue, receipt));
     NextDequeue next =
         request.hasNext()
-            ? new NextDequeue(clientRequest, queue, receipt, request.getNext())
+            ? new NextDequeue(clientRequest, queue, receipt, request.getNext(), /* waitMillis= */ 0)
             : null;
     Command.Builder command = Command.newBuilder().setKey(receipt.getKey());
     RootId root = RootId.forKey(queue.format(), receipt.getKey());

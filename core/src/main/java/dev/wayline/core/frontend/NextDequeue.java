@@ -42,12 +42,19 @@ final class NextDequeue {
   private final PartitionRef partition;
   private final RootId partitionRoot;
   private final Command.Dequeue.Builder dequeue;
+  private final int waitMillis;
   private boolean isOpen;
 
   private @Nullable Reply reply;
   private Runnable replyListener = Runnables.doNothing();
 
-  NextDequeue(ClientRequest clientRequest, QueueRoutes queue, Receipt receipt, NextMessages next) {
+  NextDequeue(
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      Receipt receipt,
+      NextMessages next,
+      int waitMillis) {
+    this.waitMillis = receipt.getKey().isEmpty() ? clientRequest.limitWait(waitMillis) : 0;
     this.clientRequest = clientRequest;
     this.queue = queue;
     this.receipt = receipt;
@@ -62,13 +69,10 @@ final class NextDequeue {
   /** Sends the call's only command, which is prepared, and if possible the dequeue with it. */
   void sendCall(Command.Builder command, Consumer<Reply> onReply) {
     if (!receipt.getSkipsNext() && RootId.fromRef(command.getRoot()).equals(partitionRoot)) {
-      Command.Builder next =
-          Command.newBuilder().setDequeue(dequeue.setAfterRequest(command.getRequest()));
+      Command next = createCommand(dequeue.setAfterRequest(command.getRequest()));
       dequeue.clearAfterRequest();
       clientRequest.sendPrepared(
-          command
-              .setNext(PartitionCaller.prepareStep(clientRequest, queue, partition, next, 0))
-              .build(),
+          command.setNext(next).build(),
           callReply -> {
             reply = callReply.hasNext() ? callReply.getNext() : null;
             onReply.accept(callReply);
@@ -127,15 +131,19 @@ final class NextDequeue {
 
   private void sendDequeue(Command.Dequeue.Builder operation) {
     isOpen = true;
-    PartitionCaller.sendCommand(
-        clientRequest,
-        queue,
-        partition,
-        Command.newBuilder().setDequeue(operation),
+    clientRequest.sendPrepared(
+        createCommand(operation),
         result -> {
           isOpen = false;
           reply = result;
           replyListener.run();
         });
+  }
+
+  private Command createCommand(Command.Dequeue.Builder operation) {
+    return PartitionCaller.prepareStep(
+            clientRequest, queue, partition, Command.newBuilder().setDequeue(operation), 0)
+        .setWaitMs(waitMillis)
+        .build();
   }
 }

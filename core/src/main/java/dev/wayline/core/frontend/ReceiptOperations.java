@@ -8,7 +8,6 @@ import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NackRequest;
-import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Response;
@@ -71,6 +70,10 @@ final class ReceiptOperations {
   void ackMessages(ClientRequest clientRequest, AckRequest request) {
     clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    Validation.checkRange("wait_ms", request.getWaitMs(), 0, Limits.MAX_ACK_WAIT_MILLIS);
+    if (request.getWaitMs() > 0 && !request.hasNext()) {
+      throw Validation.createInvalid("wait_ms needs next");
+    }
     Operation operation =
         new Operation(
             settle -> Command.newBuilder().setAck(settle),
@@ -81,7 +84,7 @@ final class ReceiptOperations {
         request.getQueue(),
         request.getReceiptsList(),
         operation,
-        request.hasNext() ? request.getNext() : null,
+        request.hasNext() ? request : null,
         Response.Builder::setAck);
   }
 
@@ -198,7 +201,7 @@ final class ReceiptOperations {
       String queue,
       List<String> texts,
       Operation operation,
-      @Nullable NextMessages nextMessages,
+      @Nullable AckRequest ackWithNext,
       BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     Validation.checkBatchCount("receipts", texts.size());
     loadRoutes(
@@ -206,7 +209,7 @@ final class ReceiptOperations {
         directory,
         queue,
         texts,
-        routes -> settleReceipts(clientRequest, routes, texts, operation, nextMessages, setter));
+        routes -> settleReceipts(clientRequest, routes, texts, operation, ackWithNext, setter));
   }
 
   private static void settleReceipts(
@@ -214,7 +217,7 @@ final class ReceiptOperations {
       QueueRoutes routes,
       List<String> texts,
       Operation operation,
-      @Nullable NextMessages nextMessages,
+      @Nullable AckRequest ackWithNext,
       BiFunction<Response.Builder, ReceiptsResponse, Response.Builder> setter) {
     ReceiptResult[] results = new ReceiptResult[texts.size()];
     Receipt[] receipts = new Receipt[texts.size()];
@@ -235,10 +238,14 @@ final class ReceiptOperations {
     }
     List<List<Integer>> groups = List.copyOf(indexesByTarget.values());
     NextDequeue next =
-        nextMessages == null || groups.isEmpty()
+        ackWithNext == null || groups.isEmpty()
             ? null
             : new NextDequeue(
-                clientRequest, routes, receipts[groups.getFirst().getFirst()], nextMessages);
+                clientRequest,
+                routes,
+                receipts[groups.getFirst().getFirst()],
+                ackWithNext.getNext(),
+                ackWithNext.getWaitMs());
     Join.<List<Integer>, Reply>runAll(
         groups,
         (indexes, onReply, onFailure) ->

@@ -128,6 +128,7 @@ public final class Gateway {
         requireNonNull(Operation.findOperation(request.getOperationCase().getNumber()));
     OpenCall call = new OpenCall(caller, operation, getWaitMillis(request) > 0, callback);
     call.requestMemory = requestMemory;
+    call.hasAckWait = request.getAck().getWaitMs() > 0;
     try {
       admitCall(caller, operation, (Message) request.getField(operation.requestField()));
       requestMemory.chargeTenants(request, caller.connection());
@@ -296,6 +297,7 @@ public final class Gateway {
     private final long startNanos = System.nanoTime();
     private @Nullable RequestMemory requestMemory;
     private Cancellable handle = Cancellable.NONE;
+    private boolean hasAckWait;
     private boolean finished;
 
     OpenCall(Caller caller, Operation operation, boolean waiting, Consumer<Response> callback) {
@@ -321,7 +323,10 @@ public final class Gateway {
       endActivity(connection);
       Response response = admitResponse(result);
       metrics.recordCall(
-          operation.requestField(), waiting, response, System.nanoTime() - startNanos);
+          operation.requestField(),
+          waiting || hasAckWait,
+          response,
+          System.nanoTime() - startNanos);
       callback.accept(response);
     }
 

@@ -1,6 +1,7 @@
 package dev.wayline.simulation;
 
 import com.google.protobuf.Message;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
@@ -103,6 +104,9 @@ final class QueueConsumer {
           default -> {
             AckRequest.Builder ack = AckRequest.newBuilder();
             drawNext().ifPresent(ack::setNext);
+            if (ack.hasNext() && random.nextBoolean()) {
+              ack.setWaitMs(random.drawLogUniform(1, Limits.MAX_ACK_WAIT_MILLIS));
+            }
             yield ack.setQueue(queue).addAllReceipts(receipts);
           }
         };

@@ -186,7 +186,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
         countIdle() > 0
             && !scheduler.hasReady()
             && waiters.getFirst().isLive()
-            && !waiters.getFirst().getCommand().getDequeue().getIsNext();
+            && !isImmediateNext(waiters.getFirst().getCommand());
     return isIdle ? waiters.removeFirst() : null;
   }
 
@@ -251,7 +251,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
   /** Most calls of a queue without a backlog are such, and need no dispatch. */
   private boolean isNextWithoutMessages(CallView call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
-    return dequeue.getIsNext()
+    return isImmediateNext(call.getCommand())
         && !dequeue.hasAfterRequest()
         && root.isConfirmed()
         && (acquirer.isThrottled() || !scheduler.hasReady())
@@ -285,8 +285,8 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     Command command = call.getCommand();
     // A `next` that shares its call's commit, or has a reserved task, goes first, which saves a
     // dequeue call. Any other goes last, so that it delays no call while an idle consumer waits.
-    if (command.getDequeue().hasAfterRequest()
-        || (command.getDequeue().getIsNext() && acquirer.isReserving())) {
+    if (isImmediateNext(command)
+        && (command.getDequeue().hasAfterRequest() || acquirer.isReserving())) {
       waiters.addFirst(call);
     } else {
       waiters.addLast(call);
@@ -298,15 +298,20 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
           empties.addEndedWait(call);
           onMessagesReady();
         };
-    if (command.getDequeue().hasAfterRequest()) {
+    if (!isImmediateNext(command)) {
+      effects.awaitWaitEnd(call, endWait);
+    } else if (command.getDequeue().hasAfterRequest()) {
       nextCalls.add(call);
       partition.markChanged();
-    } else if (command.getDequeue().getIsNext()) {
-      empties.addEndedWait(call);
     } else {
-      effects.awaitWaitEnd(call, endWait);
+      empties.addEndedWait(call);
     }
     onMessagesReady();
+  }
+
+  /** A {@code next} with a wait takes its turn like any long poll. */
+  private static boolean isImmediateNext(Command command) {
+    return command.getDequeue().getIsNext() && command.getWaitMs() == 0;
   }
 
   private void requestDispatch() {

@@ -15,7 +15,7 @@ record QueueConsumer(
     reader.consumeBatches(
         (batch, onHandled) -> {
           recordDeliveries(batch.messages());
-          reader.acknowledgeBatch(batch, onHandled);
+          reader.acknowledgeAndWait(batch, onHandled);
         },
         onEnd);
   }

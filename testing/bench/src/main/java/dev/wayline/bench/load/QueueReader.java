@@ -1,5 +1,6 @@
 package dev.wayline.bench.load;
 
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
@@ -107,11 +108,23 @@ final class QueueReader {
     acknowledgeMessages(batch.messages, _ -> onEnd.run());
   }
 
+  /** Lets the call wait for the next batch, unless {@code batch} took longer than that to come. */
+  void acknowledgeAndWait(Batch batch, Runnable onEnd) {
+    boolean isQueueBusy =
+        generator.clock.getMicros() - batch.startMicros < 1000L * Limits.MAX_ACK_WAIT_MILLIS;
+    acknowledgeMessages(batch.messages, isQueueBusy, _ -> onEnd.run());
+  }
+
   void acknowledgeMessages(List<Delivery> messages, Consumer<Reply> callback) {
+    acknowledgeMessages(messages, /* mayWait= */ false, callback);
+  }
+
+  private void acknowledgeMessages(
+      List<Delivery> messages, boolean mayWait, Consumer<Reply> callback) {
     var ack = AckRequest.newBuilder().setQueue(getQueue());
     messages.forEach(message -> ack.addReceipts(message.getReceipt()));
     if (requestsNext()) {
-      ack.setNext(next);
+      ack.setNext(next).setWaitMs(mayWait ? Limits.MAX_ACK_WAIT_MILLIS : 0);
     }
     long startMicros = generator.clock.getMicros();
     session.startCall(
