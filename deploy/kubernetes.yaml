@@ -18,8 +18,7 @@ metadata:
   name: wayline
 spec:
   replicas: 3
-  # A new server takes over its roots before the rollout stops the next one.
-  minReadySeconds: 15
+  # A new server is ready once it has warmed up and taken its roots, so the old one serves until then.
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
