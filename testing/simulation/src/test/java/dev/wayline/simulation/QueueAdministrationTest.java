@@ -5,6 +5,7 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.wayline.api.v1.ConfigureQueueRequest;
@@ -21,12 +22,14 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.RecordLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,11 +117,24 @@ final class QueueAdministrationTest {
                     .setOperation(Request.PURGE_QUEUE_FIELD_NUMBER)
                     .build()
                     .toByteString());
+    List<ByteString> fingerprints = new ArrayList<>();
+    script.rewriteRoots(
+        version ->
+            version.getRecordLogsList().stream()
+                .map(RecordLog::getTail)
+                .filter(tail -> tail.endsWith(withIndexLimit))
+                .map(tail -> tail.substring(0, tail.size() - withIndexLimit.size()))
+                .forEach(start -> fingerprints.add(start.substring(start.size() - Integer.BYTES))));
     List<RecordLog.Builder> changedLogs = new ArrayList<>();
     script.rewriteRoots(
         version -> {
           for (RecordLog.Builder log : version.getRecordLogsBuilderList()) {
             log.clearHasPublicFingerprints();
+            // The commands of 0.1.0 were `open_queue: FIND_ANY` in the catalog, and `purge {}`.
+            replaceFingerprint(
+                log,
+                fingerprints.getFirst(),
+                log.getTail().endsWith(withIndexLimit) ? "b00403" : "d20300");
             if (log.getTail().endsWith(withIndexLimit)) {
               ByteString start =
                   log.getTail().substring(0, log.getTail().size() - withIndexLimit.size());
@@ -132,6 +148,16 @@ final class QueueAdministrationTest {
 
     assertThat(purge.awaitSuccess().getPurgeQueue().getMessageCount()).isEqualTo(1);
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(1);
+  }
+
+  private static void replaceFingerprint(
+      RecordLog.Builder log, ByteString fingerprint, String hexCommand) {
+    byte[] tail = log.getTail().toByteArray();
+    int index = Bytes.indexOf(tail, fingerprint.toByteArray());
+    if (index >= 0) {
+      ByteBuffer.wrap(tail).putInt(index, Digests.computeCrc32c(ByteString.fromHex(hexCommand)));
+      log.setTail(ByteString.copyFrom(tail));
+    }
   }
 
   @Test

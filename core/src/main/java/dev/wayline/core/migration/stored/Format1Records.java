@@ -1,5 +1,6 @@
 package dev.wayline.core.migration.stored;
 
+import com.google.protobuf.UnknownFieldSet;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.proto.Command;
@@ -15,6 +16,12 @@ public final class Format1Records {
   /** The record may be that of another request with the same ID. */
   public static final Outcome UNVERIFIED =
       Outcome.newBuilder().setRefusal(FailureCode.OUTCOME_UNKNOWN).build();
+
+  /** The catalog's step of a purge or redrive: field 70, {@code open_queue}, with the value 3. */
+  private static final UnknownFieldSet FIND_ANY_QUEUE =
+      UnknownFieldSet.newBuilder()
+          .addField(70, UnknownFieldSet.Field.newBuilder().addVarint(3).build())
+          .build();
 
   private Format1Records() {}
 
@@ -86,6 +93,7 @@ public final class Format1Records {
       case ACK -> operation.setAck(toOldSettle(command.getAck()));
       case NACK -> operation.setNack(toOldSettle(command.getNack()));
       case EXTEND -> operation.setExtend(toOldSettle(command.getExtend()));
+      case RECORD_INDEX_LIMIT -> operation.setUnknownFields(FIND_ANY_QUEUE);
       case PURGE -> operation.setPurge(command.getPurge());
       case REDRIVE -> operation.setRedrive(command.getRedrive());
       case CONFIGURE_QUEUE -> operation.setConfigureQueue(command.getConfigureQueue());
