@@ -149,9 +149,7 @@ final class SocketPool {
     if (!permits.tryAcquire()) {
       return null;
     }
-    ChannelFuture connection =
-        bootstrap.connect(
-            serverAddress, SourceAddresses.chooseAddress(serverAddress.getHostString()));
+    ChannelFuture connection = bootstrap.connect(serverAddress);
     connection.channel().closeFuture().addListener(_ -> releasePermitAfterSelect());
     return connection;
   }

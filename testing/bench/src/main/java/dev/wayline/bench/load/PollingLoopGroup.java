@@ -1,5 +1,7 @@
 package dev.wayline.bench.load;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,10 +15,10 @@ import java.util.concurrent.locks.LockSupport;
  * Event loops that poll at most once a millisecond, so that one wake-up serves several sockets. See
  * journal/decisions/generator-cost.md.
  */
-final class PollingLoopGroup extends MultiThreadIoEventLoopGroup {
+public final class PollingLoopGroup extends MultiThreadIoEventLoopGroup {
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
 
-  PollingLoopGroup(int threadCount) {
+  public PollingLoopGroup(int threadCount) {
     super(
         threadCount,
         new DefaultThreadFactory("generator-loop", /* daemon= */ true),
@@ -27,6 +29,12 @@ final class PollingLoopGroup extends MultiThreadIoEventLoopGroup {
   protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... args) {
     return new SingleThreadIoEventLoop(this, executor, factory) {
       private long lastPollNanos = System.nanoTime();
+
+      @Override
+      public ChannelFuture register(Channel channel) {
+        channel.pipeline().addFirst(SourceAddresses.INSTANCE);
+        return super.register(channel);
+      }
 
       @Override
       protected int runIo() {

@@ -7,12 +7,11 @@ import com.sun.net.httpserver.HttpServer;
 import dev.wayline.api.v1.RequestBatch;
 import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.WaylineGrpc;
+import dev.wayline.bench.load.PollingLoopGroup;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,8 +31,7 @@ import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
 final class HttpChannelTest {
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup loops = new PollingLoopGroup(1);
   private final List<String> paths = new CopyOnWriteArrayList<>();
   private final Set<InetSocketAddress> sockets = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<ResponseBatch> responses = new LinkedBlockingQueue<>();

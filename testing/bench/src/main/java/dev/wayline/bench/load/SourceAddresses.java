@@ -1,8 +1,13 @@
-package dev.wayline.bench.http;
+package dev.wayline.bench.load;
 
 import com.google.common.base.StandardSystemProperty;
 import com.google.common.net.InetAddresses;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * one address, Linux needs milliseconds to find a free port. See
  * journal/measurements/fleet-http.md.
  */
-final class SourceAddresses {
+@ChannelHandler.Sharable
+final class SourceAddresses extends ChannelOutboundHandlerAdapter {
+  static final SourceAddresses INSTANCE = new SourceAddresses();
+
   /** Other systems assign only 127.0.0.1 to the loopback interface. */
   private static final boolean IS_LINUX = "Linux".equals(StandardSystemProperty.OS_NAME.value());
 
@@ -25,11 +33,22 @@ final class SourceAddresses {
 
   private SourceAddresses() {}
 
-  /** Returns null if the operating system must choose. A rare duplicate fails one attempt. */
-  static @Nullable InetSocketAddress chooseAddress(String serverHost) {
-    if (!IS_LINUX || !serverHost.equals("127.0.0.1")) {
-      return null;
-    }
+  /** A rare duplicate fails one attempt. */
+  @Override
+  public void connect(
+      ChannelHandlerContext context,
+      SocketAddress remoteAddress,
+      @Nullable SocketAddress localAddress,
+      ChannelPromise promise) {
+    context.pipeline().remove(this);
+    boolean isLocal =
+        IS_LINUX
+            && remoteAddress instanceof InetSocketAddress server
+            && server.getHostString().equals("127.0.0.1");
+    var _ = context.connect(remoteAddress, isLocal ? drawAddress() : localAddress, promise);
+  }
+
+  private static InetSocketAddress drawAddress() {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     return new InetSocketAddress(
         InetAddresses.fromInteger(random.nextInt(FIRST_ADDRESS, END_ADDRESS)),
