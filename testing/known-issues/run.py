@@ -1,7 +1,7 @@
-"""Runs the cases of the known issues on real processes. Each is expected to fail at its promise.
+"""Runs the cases of the known issues on real processes. An open one fails in `check_promise`.
 
-A case that fails anywhere else fails the run. One that passes does not, because some bugs show
-only in most runs. PATTERN is a glob over the cases' names.
+A case that fails anywhere else fails the run, so a fixed issue's case uses only `require`. One that
+passes does not, because some bugs show only in most runs. PATTERN is a glob over the cases' names.
 """
 
 import argparse

@@ -16,7 +16,6 @@ from harness import (
     STORE_URL,
     Deployment,
     call_api,
-    check_promise,
     is_server_ready,
     require,
     send,
@@ -83,7 +82,7 @@ with Deployment(servers=[]) as deployment:
     call_api(0, "POST", "/v1/leases/acquire", key="after-load")
     error_count = sum("Too many open files" in line for line in deployment.read_lines("server.log"))
 require(error_count or not fenced_count, f"{fenced_count} were fenced with descriptors to spare")
-check_promise(
+require(
     not fenced_count,
     f"expected no fenced holder, got {fenced_count} of {HOLDER_COUNT} "
     f"after {error_count} failed accepts",

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import dev.wayline.server.connection.AcceptFilter;
 import dev.wayline.server.connection.ClientConnection;
+import dev.wayline.server.connection.ConnectionLimit;
 import dev.wayline.server.connection.ConnectionManager;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.metrics.Metrics;
@@ -15,8 +17,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -36,6 +36,7 @@ final class Listener extends ChannelInitializer<Channel> {
   private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
 
   private final ServerConfig config;
+  private final AcceptFilter acceptFilter;
   private final ImmutableMap<EventLoop, ConnectionManager> managers;
   private final Function<ClientConnection, ChannelHandler> createHandler;
 
@@ -47,6 +48,9 @@ final class Listener extends ChannelInitializer<Channel> {
       Function<ClientConnection, ChannelHandler> createHandler) {
     this.config = config;
     this.createHandler = createHandler;
+    int maxExcessCount = ConnectionLimit.computeExcessCount();
+    this.acceptFilter =
+        new AcceptFilter(permits, maxExcessCount, channel -> getManager(channel).detectStall());
     this.managers =
         ImmutableMap.copyOf(
             Maps.transformValues(
@@ -56,6 +60,7 @@ final class Listener extends ChannelInitializer<Channel> {
                         gateway.getLoop(),
                         gateways.size(),
                         permits,
+                        maxExcessCount,
                         config.memory().getInputBudgetBytes(),
                         config.meanConnectionAgeMillis(),
                         metrics)));
@@ -74,7 +79,7 @@ final class Listener extends ChannelInitializer<Channel> {
                     // Netty's epoll transport would otherwise stop after one connection.
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(1 << 16))
-            .handler(new StallFilter())
+            .handler(acceptFilter)
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(this)
             .bind(config.listenAddress())
@@ -88,6 +93,7 @@ final class Listener extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     ConnectionManager manager = getManager(channel);
+    manager.runAfterPoll(acceptFilter::recordFirstPoll);
     ClientConnection connection = manager.addConnection(channel);
     if (manager.detectStall()) {
       connection.abort();
@@ -126,17 +132,5 @@ final class Listener extends ChannelInitializer<Channel> {
 
   private ConnectionManager getManager(Channel channel) {
     return requireNonNull(managers.get(channel.eventLoop()));
-  }
-
-  /** Closes the connections that the kernel accepted while the accepting loop was stalled. */
-  private final class StallFilter extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object accepted) {
-      if (getManager(context.channel()).detectStall()) {
-        ((Channel) accepted).unsafe().closeForcibly();
-      } else {
-        context.fireChannelRead(accepted);
-      }
-    }
   }
 }

@@ -3,17 +3,20 @@ package dev.wayline.server;
 import static dev.wayline.server.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RequestBatch;
 import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.WaylineGrpc;
-import dev.wayline.server.connection.ConnectionManager;
+import dev.wayline.server.connection.ConnectionLimit;
 import dev.wayline.server.security.SecurityConfig;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 
 class ConnectionTest {
@@ -27,7 +30,7 @@ class ConnectionTest {
           TestPeer peer = new TestPeer(SecurityConfig.DISABLED)) {
         waiter.sendHeaders(ACQUIRE + "?wait_ms=60000");
         waitUntil(() -> server.node.waitCount.get() == 1);
-        while (silentClients.size() < ConnectionManager.MAX_EXCESS_COUNT + 50) {
+        while (silentClients.size() < ConnectionLimit.computeExcessCount() + 50) {
           silentClients.add(server.openHttp());
         }
         assertThat(silentClients.getFirst().readUntilClosed()).isEmpty();
@@ -49,6 +52,35 @@ class ConnectionTest {
         client.close();
       }
       waitUntil(() -> server.callHttp(ACQUIRE, "").status() == 200);
+    }
+  }
+
+  @Test
+  void burstAtAFullServerReplacesNoConnectionBeforeItsRequestIsRead() throws Exception {
+    try (TestServer server = startServer(1);
+        RawHttp waiter = server.openHttp();
+        Closer connections = Closer.create()) {
+      waiter.sendHeaders(ACQUIRE + "?wait_ms=60000");
+      waitUntil(() -> server.node.waitCount.get() == 1);
+      CompletableFuture<Void> burstEnd = new CompletableFuture<>();
+      CountDownLatch blocked = new CountDownLatch(server.loops.size());
+      for (NettyLoop loop : server.loops) {
+        loop.execute(
+            () -> {
+              blocked.countDown();
+              burstEnd.join();
+            });
+      }
+      blocked.await();
+      RawHttp holder = connections.register(server.openHttp());
+      holder.sendHeaders("POST /v1/leases/renew");
+      for (int count = 0; count < 2 * ConnectionLimit.computeExcessCount(); count++) {
+        connections.register(server.openHttp());
+      }
+
+      burstEnd.complete(null);
+
+      assertThat(holder.readReply().status()).isEqualTo(200);
     }
   }
 

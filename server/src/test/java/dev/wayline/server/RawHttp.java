@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** An HTTP client that sends exactly the bytes that a test gives it. */
-final class RawHttp implements AutoCloseable {
+final class RawHttp implements Closeable {
   private final Socket socket;
   private final InputStream input;
 

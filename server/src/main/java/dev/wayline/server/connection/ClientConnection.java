@@ -71,6 +71,10 @@ public final class ClientConnection {
     this.onRetired = onRetired;
   }
 
+  public void setIdleTimeoutMillis(long idleTimeoutMillis) {
+    this.idleTimeoutMillis = idleTimeoutMillis;
+  }
+
   /** Exempts another server's connection from every rule. Its protocol has its own deadlines. */
   public void markAsPeer() {
     manager.removeConnection(this);
@@ -192,6 +196,10 @@ public final class ClientConnection {
     } else if (nowMillis >= retirementMillis) {
       retire();
     }
+  }
+
+  boolean hasOpenCall() {
+    return openCallCount > 0;
   }
 
   boolean isEvictable(long nowMillis) {

@@ -11,8 +11,8 @@ public final class ConnectionLimit {
   /** A connection takes a quarter of this on the heap, and with TLS as much again outside it. */
   private static final long HEAP_BYTES_PER_CONNECTION = 32 << 10;
 
-  private static final long MIN_RESERVED_DESCRIPTOR_COUNT =
-      1024 + ConnectionManager.MAX_EXCESS_COUNT;
+  private static final int MAX_EXCESS_COUNT = 512;
+  private static final long MIN_RESERVED_DESCRIPTOR_COUNT = 1024 + MAX_EXCESS_COUNT;
 
   /** For jars, event loops, credential files and the connections between servers. */
   private static final int OTHER_DESCRIPTOR_COUNT = 512;
@@ -21,6 +21,15 @@ public final class ConnectionLimit {
 
   public static int computeDefault() {
     return computeLimit(readDescriptorLimit(), Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns how many connections a server keeps above its limit. See {@link ConnectionManager}. */
+  public static int computeExcessCount() {
+    return computeExcessCount(readDescriptorLimit());
+  }
+
+  static int computeExcessCount(long descriptorCount) {
+    return (int) Math.min(descriptorCount / 8, MAX_EXCESS_COUNT);
   }
 
   /** Returns what {@code maxClientCount} client connections leave for the store. */
@@ -32,7 +41,7 @@ public final class ConnectionLimit {
     long unusedCount =
         descriptorCount
             - maxClientCount
-            - ConnectionManager.MAX_EXCESS_COUNT
+            - computeExcessCount(descriptorCount)
             - OTHER_DESCRIPTOR_COUNT;
     return new DescriptorBudget(
         Ints.saturatedCast(Math.max(unusedCount, descriptorCount / 16)),

@@ -25,17 +25,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>At the server's limit, a new connection replaces an idle one. If none is idle, it becomes an
  * excess connection, which serves only operators, peers and urgent calls. The newest excess
- * connection replaces the oldest, so no number of clients can lock an operator out.
+ * connection replaces the oldest, if possible one without an open call, so no number of clients can
+ * lock an operator out.
  */
 public final class ConnectionManager {
-  /** The most excess connections of a server. */
-  public static final int MAX_EXCESS_COUNT = 512;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionManager.class);
   private static final long SWEEP_INTERVAL_MILLIS = 1000;
 
-  /** A handshake takes up to a millisecond, for which the loop's other connections wait. */
-  private static final int HANDSHAKES_PER_ITERATION = 16;
+  /**
+   * The loop's other connections wait for these: 0.3 ms for each resumed one, and 1 ms for a full
+   * one. 64 made clients suspect a busy loop, and 16 limited it to 250 handshakes a second.
+   */
+  private static final int HANDSHAKES_PER_ITERATION = 32;
 
   /** Several times what one connection can hold. */
   private static final long MIN_INPUT_BUDGET_BYTES = 1 << 20;
@@ -60,7 +61,7 @@ public final class ConnectionManager {
   private long reservedInputBytes;
   private @Nullable Iterator<ClientConnection> evictionCandidates;
   private long nextSweepMillis;
-  private boolean areHandshakesScheduled;
+  private int startedHandshakeCount;
 
   /**
    * {@code permits} has one permit for each connection that all loops together may admit, and their
@@ -70,12 +71,13 @@ public final class ConnectionManager {
       Loop loop,
       int loopCount,
       Semaphore permits,
+      int maxExcessCount,
       long inputBudgetBytes,
       long meanMaxAgeMillis,
       Metrics metrics) {
     this.loop = loop;
     this.permits = permits;
-    this.maxExcessCount = Math.ceilDiv(MAX_EXCESS_COUNT, loopCount);
+    this.maxExcessCount = Math.ceilDiv(maxExcessCount, loopCount);
     this.maxInputBytes = Math.max(inputBudgetBytes / loopCount, MIN_INPUT_BUDGET_BYTES);
     this.meanMaxAgeMillis = meanMaxAgeMillis;
     this.metrics = metrics;
@@ -97,11 +99,8 @@ public final class ConnectionManager {
     connections.add(connection);
     metrics.addConnections(1);
     if (!tryAdmit(connection)) {
-      if (excessConnections.size() == maxExcessCount) {
-        metrics.recordDisconnections("excess", 1);
-        excessConnections.removeFirst().abort();
-      }
-      excessConnections.add(connection);
+      // Until its request has been read, only the AcceptFilter counts it, and nothing replaces it.
+      runAfterPoll(() -> addExcessConnection(connection));
     }
     EventLoop eventLoop = channel.eventLoop();
     channel
@@ -118,10 +117,15 @@ public final class ConnectionManager {
     return connection;
   }
 
+  /** Runs {@code task} after the loop has polled its sockets again. */
+  public void runAfterPoll(Runnable task) {
+    loop.schedule(1, task);
+  }
+
   /** Runs {@code handshake} in its turn, so that a reconnect storm delays no open call. */
   public void queueHandshake(ClientConnection connection, Runnable handshake) {
     pendingHandshakes.put(connection, handshake);
-    scheduleHandshakes();
+    startHandshakes();
   }
 
   long getMonotonicMillis() {
@@ -189,6 +193,23 @@ public final class ConnectionManager {
     excessConnections.remove(connection);
   }
 
+  private void addExcessConnection(ClientConnection connection) {
+    if (!connections.contains(connection) || connection.isAdmitted) {
+      return;
+    }
+    if (excessConnections.size() == maxExcessCount) {
+      metrics.recordDisconnections("excess", 1);
+      ClientConnection replaced =
+          excessConnections.stream()
+              .filter(excess -> !excess.hasOpenCall())
+              .findFirst()
+              .orElseGet(excessConnections::getFirst);
+      excessConnections.remove(replaced);
+      replaced.abort();
+    }
+    excessConnections.add(connection);
+  }
+
   private void releasePermit(ClientConnection connection) {
     if (connection.isAdmitted) {
       connection.isAdmitted = false;
@@ -218,19 +239,18 @@ public final class ConnectionManager {
     return false;
   }
 
-  private void scheduleHandshakes() {
-    if (!areHandshakesScheduled && !pendingHandshakes.isEmpty()) {
-      areHandshakesScheduled = true;
-      loop.schedule(0, this::startHandshakes);
+  private void startHandshakes() {
+    while (startedHandshakeCount < HANDSHAKES_PER_ITERATION && !pendingHandshakes.isEmpty()) {
+      if (startedHandshakeCount++ == 0) {
+        runAfterPoll(this::startNextIteration);
+      }
+      requireNonNull(pendingHandshakes.pollFirstEntry()).getValue().run();
     }
   }
 
-  private void startHandshakes() {
-    areHandshakesScheduled = false;
-    scheduleHandshakes();
-    for (int count = 0; count < HANDSHAKES_PER_ITERATION && !pendingHandshakes.isEmpty(); count++) {
-      requireNonNull(pendingHandshakes.pollFirstEntry()).getValue().run();
-    }
+  private void startNextIteration() {
+    startedHandshakeCount = 0;
+    startHandshakes();
   }
 
   private void sweepConnections() {

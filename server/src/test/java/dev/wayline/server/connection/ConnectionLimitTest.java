@@ -14,7 +14,13 @@ class ConnectionLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1024,256,64", "4096,2560,512", "20000,17500,1476", "20000,100,18876"})
+  @CsvSource({"512,64", "2048,256", "20000,512"})
+  void excessCountFollowsDescriptors(long descriptorCount, int expected) {
+    assertThat(ConnectionLimit.computeExcessCount(descriptorCount)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1024,256,128", "4096,2560,512", "20000,17500,1476", "20000,100,18876"})
   void storeGetsTheDescriptorsThatClientsLeave(
       long descriptorCount, int clientCount, int expected) {
     assertThat(ConnectionLimit.createBudget(descriptorCount, clientCount).reservedCount())
