@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.WaylineGrpc;
@@ -19,6 +20,8 @@ import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -149,6 +152,40 @@ class DrainTest {
       assertThat(waiter.readReply().status()).isEqualTo(503);
       assertThat(server.node.waitCount).hasValue(0);
     }
+  }
+
+  /** The connections last for a minute of calls, which is longer than the drain's timeout. */
+  @Test
+  void callsOnRarelyUsedConnectionsDoNotProlongAShutdown() throws Exception {
+    try (TestServer server = new TestServer();
+        Closer connections = Closer.create()) {
+      Deque<RawHttp> pool = new ArrayDeque<>();
+      while (pool.size() < 600) {
+        pool.push(connections.register(server.openHttp()));
+        getLease(pool.element());
+      }
+      FutureTask<Void> shutdown = startShutdown(server);
+
+      while (!shutdown.isDone() && !pool.isEmpty()) {
+        RawHttp http = pool.pop();
+        Thread.sleep(100);
+        var _ = catchThrowable(() -> getLease(http));
+      }
+
+      shutdown.get(TestServer.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      assertThat(pool).as("connections that got no call").hasSizeGreaterThan(300);
+    }
+  }
+
+  private static FutureTask<Void> startShutdown(TestServer server) {
+    FutureTask<Void> shutdown =
+        new FutureTask<>(
+            () -> {
+              server.server.stop();
+              return null;
+            });
+    Thread.startVirtualThread(shutdown);
+    return shutdown;
   }
 
   private static Reply getLease(RawHttp http) {

@@ -2,6 +2,7 @@ package dev.wayline.server.http;
 
 import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.connection.InputAccount;
+import dev.wayline.server.gateway.DrainListener;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.gateway.SendBuffer;
@@ -31,6 +32,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** The time for a request's headers to arrive. It exceeds common load balancers' 60 s. */
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+
+  /**
+   * HTTP/1.1 can announce a drain only in a response, so rarely used connections would prolong it
+   * one call at a time. A shorter timeout would more often close one just as a request arrives.
+   */
+  private static final long DRAINING_IDLE_TIMEOUT_MILLIS = 10_000;
 
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
@@ -73,6 +80,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.queueMemory = gateway.openRequestMemory(false);
     this.callHeaders = new InputAccount(connection, this::discardInput);
     connection.setProtocol(IDLE_TIMEOUT_MILLIS, () -> {});
+    DrainListener onDrain = () -> connection.setIdleTimeoutMillis(DRAINING_IDLE_TIMEOUT_MILLIS);
+    gateway.addDrainListener(onDrain);
+    connection.getChannel().closeFuture().addListener(_ -> gateway.removeDrainListener(onDrain));
   }
 
   /** Returns an encoder that omits the body of a response to HEAD. */
