@@ -18,7 +18,7 @@ def directory(tmp_path_factory):
     """Has the token file, an authority, and the server's and the client's certificates."""
     directory = tmp_path_factory.mktemp("tls")
     signing_flags = (
-        "-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1"
+        "-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1,DNS:localhost"
         " -addext basicConstraints=CA:FALSE"
     )
     for name in ("ca", "server", "client"):
@@ -166,3 +166,23 @@ def test_changed_files_apply_to_an_open_client(endpoint, directory, tmp_path, mo
         for text in (BEARER_TOKEN, "an invalid file keeps the previous token"):
             (tmp_path / "token").write_text(text)
             assert client.get_lease("etl/unused").token == 0
+
+
+def test_another_endpoint_resumes_the_session(endpoint, directory):
+    sockets = []
+
+    class RecordingSocket(ssl.SSLSocket):
+        def do_handshake(self, block=False):
+            super().do_handshake(block)
+            sockets.append((self.server_hostname, self.session_reused))
+
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "client.pem", directory / "client.key")
+    context.sslsocket_class = RecordingSocket
+    endpoints = [endpoint, endpoint.replace("127.0.0.1", "localhost")]
+    with wayline.Client(endpoints, tls=context, bearer_token=BEARER_TOKEN) as client:
+        client.get_lease("etl/a")
+        client._caller._endpoints.reverse()
+        client.get_lease("etl/a")
+    assert {host for host, _ in sockets} == {"127.0.0.1", "localhost"}
+    assert [is_reused for _, is_reused in sockets] == [False, True]

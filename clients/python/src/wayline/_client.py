@@ -41,7 +41,7 @@ from ._protocol import (
 from ._queue import Queue
 from ._renewer import Renewer
 from ._settings import read_flag, resolve_addresses, resolve_bearer_token, resolve_tls
-from ._transport import Endpoint
+from ._transport import Endpoint, TlsSessions
 
 
 class Client:
@@ -82,8 +82,9 @@ class Client:
             assume_proxy = read_flag("WAYLINE_ASSUME_PROXY")
         addresses = resolve_addresses(endpoints)
         context, token = resolve_tls(tls), resolve_bearer_token(bearer_token)
+        sessions = TlsSessions()
         self._caller = Caller(
-            [Endpoint(address, context, token, assume_proxy) for address in addresses],
+            [Endpoint(address, context, token, assume_proxy, sessions) for address in addresses],
             timeout,
             resume_timeout,
         )

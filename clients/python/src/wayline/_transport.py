@@ -150,6 +150,25 @@ class Response:
 
 class _Connection(http.client.HTTPConnection):
     ip_address = ""
+    # Set until the first response, which the server's session ticket precedes.
+    unsaved_tls: tuple[ssl.SSLContext, ssl.SSLSocket] | None = None
+
+
+class TlsSessions:
+    """A client's latest TLS session, which any server with the same certificate can resume."""
+
+    def __init__(self) -> None:
+        self._latest: tuple[ssl.SSLContext, ssl.SSLSession] | None = None
+
+    def get_session(self, context: ssl.SSLContext) -> ssl.SSLSession | None:
+        latest = self._latest
+        return latest[1] if latest and latest[0] is context else None
+
+    def save_session(self, connection: _Connection) -> None:
+        if connection.unsaved_tls:
+            (context, tls_socket), connection.unsaved_tls = connection.unsaved_tls, None
+            if (session := tls_socket.session) and session.has_ticket:
+                self._latest = context, session
 
 
 class Endpoint:
@@ -165,7 +184,9 @@ class Endpoint:
         tls: ReloadingValue[ssl.SSLContext] | None,
         bearer_token: ReloadingValue[str],
         assume_proxy: bool = False,
+        tls_sessions: TlsSessions | None = None,
     ) -> None:
+        self._tls_sessions = tls_sessions or TlsSessions()
         self._assume_proxy = assume_proxy
         self._idle_connections: list[_Connection] = []
         url = urllib.parse.urlsplit(f"//{address}")
@@ -207,6 +228,7 @@ class Endpoint:
             with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
                 http_response = connection.getresponse()
             self.has_responded = True
+            self._tls_sessions.save_session(connection)
             with http_response:
                 response = Response(self.address, http_response, self._assume_proxy)
                 failure = None if http_response.status == 200 else response.read_failure()
@@ -350,11 +372,14 @@ class Endpoint:
             option = socket.TCP_NOTSENT_LOWAT
             connection.sock.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
         if self._tls:
+            context = self._tls.get_value()
+            session = self._tls_sessions.get_session(context)
             try:
-                connection.sock = self._tls.get_value().wrap_socket(
-                    connection.sock, server_hostname=self._host
+                connection.sock = tls_socket = context.wrap_socket(
+                    connection.sock, server_hostname=self._host, session=session
                 )
             except OSError:
                 self._leave_server(connection)
                 raise
+            connection.unsaved_tls = context, tls_socket
         return connection

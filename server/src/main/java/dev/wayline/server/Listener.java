@@ -23,7 +23,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -106,8 +105,7 @@ final class Listener extends ChannelInitializer<Channel> {
       manager.queueHandshake(
           connection,
           () -> {
-            SslHandler tlsHandler = tls.createServerHandler(channel);
-            channel.pipeline().addLast(new TlsRecordAligner(connection, tlsHandler), tlsHandler);
+            channel.pipeline().addLast(new TlsRecordAligner(connection, tls));
             startReading(connection);
           });
     }

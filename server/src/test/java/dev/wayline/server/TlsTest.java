@@ -20,8 +20,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -29,10 +31,12 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -114,6 +118,33 @@ class TlsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"TLSv1.3,same,1", "TLSv1.2,same,2", "TLSv1.3,key,2", "TLSv1.3,setting,2"})
+  void onlyAServerWithTheSameFilesResumesASessionOfTls13(
+      String protocol, String difference, int expectedHandshakeCount) throws Exception {
+    X509Bundle certificate = issueCertificate(AUTHORITY);
+    SecurityConfig otherSecurity =
+        loadSecurity(
+            difference.equals("key") ? issueCertificate(AUTHORITY) : certificate,
+            "--tls-require-client-cert=" + difference.equals("setting"));
+    AtomicInteger fullHandshakeCount = new AtomicInteger();
+    SSLContext context = SSLContext.getInstance(protocol);
+    context.init(null, new TrustManager[] {new CountingTrustManager(fullHandshakeCount)}, null);
+
+    // The JDK caches a session under its host and port, so both servers have the same one.
+    int port = 0;
+    for (SecurityConfig security : List.of(loadSecurity(certificate), otherSecurity)) {
+      try (TestServer server = new TestServer(security, port, 10, 60_000);
+          RawHttp http = new RawHttp(connectSocket(server, context))) {
+        port = server.port;
+        http.sendHeaders("GET /healthz");
+        assertThat(http.readReply().status()).isEqualTo(200);
+      }
+    }
+
+    assertThat(fullHandshakeCount).hasValue(expectedHandshakeCount);
+  }
+
   @Test
   void peerVerifiesTheServersIssuerAndName() throws Exception {
     X509Bundle certificate = issueCertificate(AUTHORITY);
@@ -191,6 +222,24 @@ class TlsTest {
       TestServer.waitUntil(() -> callGrpc(server, null) == Status.Code.UNAUTHENTICATED);
       TestServer.waitUntil(() -> isAccepted(security, "newer"));
       assertThat(isAccepted(security, "old")).isFalse();
+    }
+  }
+
+  /** A resumed session has no certificate to check. */
+  private record CountingTrustManager(AtomicInteger checkCount) implements X509TrustManager {
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType) {
+      checkCount.incrementAndGet();
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return new X509Certificate[0];
     }
   }
 

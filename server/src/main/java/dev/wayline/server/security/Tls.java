@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.net.HostAndPort;
 import dev.wayline.api.CredentialFiles;
 import dev.wayline.api.ReloadingValue;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -12,10 +13,11 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -35,7 +37,10 @@ public final class Tls {
   private final Supplier<Contexts> contexts;
   private final @Nullable String peerName;
 
-  private record Contexts(SslContext server, SslContext peer) {}
+  private record Contexts(ServerContexts server, SslContext peer) {}
+
+  /** Only {@code tls13} has the shared key of {@link SessionTickets}. */
+  private record ServerContexts(SslContext tls13, SslContext anyVersion) {}
 
   /**
    * Loads PEM files. Changes to them apply to later connections.
@@ -90,11 +95,17 @@ public final class Tls {
       @Nullable File authorityFile,
       boolean requestsClientCertificate)
       throws IOException {
+    // Each file is read once, so that the ticket key belongs to the same version as the contexts.
+    byte[] certificate = readPem(certificateFile);
+    byte[] key = readPem(keyFile);
+    byte[] authority = authorityFile == null ? new byte[0] : readPem(authorityFile);
     SslContextBuilder serverBuilder;
     SslContextBuilder peerBuilder = SslContextBuilder.forClient();
     try {
-      serverBuilder = SslContextBuilder.forServer(readPem(certificateFile), readPem(keyFile));
-      peerBuilder.keyManager(readPem(certificateFile), readPem(keyFile));
+      serverBuilder =
+          SslContextBuilder.forServer(
+              new ByteArrayInputStream(certificate), new ByteArrayInputStream(key));
+      peerBuilder.keyManager(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key));
     } catch (IllegalArgumentException exception) {
       throw new IOException(
           exception.getCause() instanceof CertificateException
@@ -104,8 +115,8 @@ public final class Tls {
     }
     try {
       if (authorityFile != null) {
-        serverBuilder.trustManager(readPem(authorityFile));
-        peerBuilder.trustManager(readPem(authorityFile));
+        serverBuilder.trustManager(new ByteArrayInputStream(authority));
+        peerBuilder.trustManager(new ByteArrayInputStream(authority));
       }
     } catch (IllegalArgumentException exception) {
       throw new IOException(authorityFile + " has no valid certificate", exception);
@@ -124,16 +135,21 @@ public final class Tls {
                     ApplicationProtocolNames.HTTP_2))
             .build();
     CertificateCheck.checkContext(server, certificateFile, keyFile);
+    SslContext tls13 = serverBuilder.protocols(SslProtocols.TLS_v1_3).build();
+    byte[] clientAuthentication = {(byte) (requestsClientCertificate ? 1 : 0)};
+    SessionTickets.deriveKey(tls13, key, List.of(certificate, authority, clientAuthentication));
     SslContext peer = peerBuilder.endpointIdentificationAlgorithm("HTTPS").build();
-    return new Contexts(server, peer);
+    return new Contexts(new ServerContexts(tls13, server), peer);
   }
 
-  private static InputStream readPem(File file) throws IOException {
-    return CredentialFiles.readPem(file.toPath());
+  private static byte[] readPem(File file) throws IOException {
+    return CredentialFiles.readPem(file.toPath()).readAllBytes();
   }
 
-  public SslHandler createServerHandler(Channel channel) {
-    return contexts.get().server.newHandler(channel.alloc());
+  public SslHandler createServerHandler(Channel channel, ByteBuf firstRecord) {
+    ServerContexts server = contexts.get().server;
+    SslContext context = SessionTickets.offersTls13(firstRecord) ? server.tls13 : server.anyVersion;
+    return context.newHandler(channel.alloc());
   }
 
   public SslHandler createPeerHandler(Channel channel, HostAndPort address) {
