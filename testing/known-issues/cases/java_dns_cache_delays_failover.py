@@ -1,17 +1,22 @@
 """A Java program must reach its server soon after the endpoint's name got another address.
 
-The JVM's hosts file stands in for DNS. The CLI, which shortens the JVM's cache, must succeed.
+The JVM's hosts file stands in for DNS. Unlike DNS it is case-sensitive, so it has every spelling of
+the name. The CLI, which shortens the JVM's cache, must succeed.
 --control shortens it for the program too.
 """
 
+import itertools
 import socket
 import subprocess
 import sys
 from pathlib import Path
 
-from harness import BASE_PORT, Deployment, check_promise, require
+from harness import BASE_PORT, Deployment, require
 
 ENDPOINT, OLD_ADDRESS = f"wayline.test:{BASE_PORT}", "127.0.0.2"
+SPELLINGS = " ".join(
+    map("".join, itertools.product(*({letter, letter.upper()} for letter in "wayline.test")))
+)
 # Below the JVM's default cache of 30 s.
 TIMEOUT_SECONDS = 25
 PROGRAM = f"""
@@ -31,7 +36,7 @@ void main() throws Exception {{
 def run_across_address_change(deployment: Deployment, command: list[str], flags: str = "") -> int:
     """Returns the exit status of `command`, whose first connection goes to the old address."""
     hosts_file = deployment.directory / "hosts"
-    hosts_file.write_text(f"{OLD_ADDRESS} wayline.test\n")
+    hosts_file.write_text(f"{OLD_ADDRESS} {SPELLINGS}\n")
     with socket.create_server((OLD_ADDRESS, BASE_PORT)) as old_server:
         old_server.settimeout(120)
         options = f"-Djdk.net.hosts.file={hosts_file} {flags}"
@@ -40,7 +45,7 @@ def run_across_address_change(deployment: Deployment, command: list[str], flags:
             command, "client.log", JAVA_TOOL_OPTIONS=options, WAYLINE_JAVA_OPTS=options
         )
         old_server.accept()[0].close()
-    hosts_file.write_text("127.0.0.1 wayline.test\n")
+    hosts_file.write_text(f"127.0.0.1 {SPELLINGS}\n")
     return process.wait(120)
 
 
@@ -65,5 +70,5 @@ with Deployment(servers=[0], heap_mib=384) as deployment:
     )
     output = "\n".join(deployment.read_lines("client.log"))
     require(status == 0 or "UNAVAILABLE" in output, f"the program failed otherwise: {output}")
-check_promise(status == 0, f"expected the program to reach the new address, got status {status}")
+require(status == 0, f"expected the program to reach the new address, got status {status}")
 print("both reached the new address")

@@ -19,7 +19,6 @@ import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -53,6 +52,8 @@ final class Connection {
   private static final int TARGET_BATCH_BYTES = 1 << 20;
   private static final int SILENT_TICKS_BEFORE_PING = 2;
   private static final int MAX_SILENT_TICKS = 6;
+  private static final int MAX_FAILOVER_HANDSHAKE_TICKS = 12;
+  private static final int MAX_MOVED_REQUEST_BYTES = 64 << 10;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 60;
   private static final int MAX_PING_DEFERRAL_MILLIS = 3000;
 
@@ -65,7 +66,10 @@ final class Connection {
   boolean hasRequestedTable;
   final long openedNanos = System.nanoTime();
   final LinkMonitor link = new LinkMonitor();
+  final SilenceMonitor silence;
   private final Dispatcher dispatcher;
+  private final String authority;
+  private final int overdueTickCount;
   private final Endpoint endpoint;
   private final EventLoop loop;
   private final ManagedChannel channel;
@@ -84,12 +88,24 @@ final class Connection {
 
   private int pingDeferralMillis;
 
+  /** The connection that this one's present silence has caused. */
+  private @Nullable Connection substitute;
+
+  /** Whether the open calls stay here for the rest of the present silence. */
+  private boolean keepsCalls;
+
   Connection(Dispatcher dispatcher, Endpoint endpoint) {
     this.dispatcher = dispatcher;
     this.endpoint = endpoint;
     loop = dispatcher.loop;
+    silence = new SilenceMonitor(loop, this::sendPing, this::handleSilence);
+    Endpoint abandoned = dispatcher.findAbandonedEndpoint(endpoint);
+    authority = abandoned == null ? endpoint.address : abandoned.takeAuthority(endpoint);
+    // All of a lost server's clients connect at once, so a slow handshake is then to be expected.
+    overdueTickCount = abandoned == null ? MAX_SILENT_TICKS : MAX_FAILOVER_HANDSHAKE_TICKS;
     NettyChannelBuilder builder =
-        createChannelBuilder(endpoint.address, dispatcher.options.credentials.get())
+        createChannelBuilder(endpoint, dispatcher.options.credentials.get())
+            .overrideAuthority(authority)
             .eventLoopGroup(loop)
             .channelType(NioSocketChannel.class)
             .directExecutor()
@@ -111,11 +127,10 @@ final class Connection {
 
   /** An IP address skips the name resolver, which would wake a thread for every connection. */
   private static NettyChannelBuilder createChannelBuilder(
-      String address, ChannelCredentials credentials) {
-    int colonIndex = address.lastIndexOf(':');
-    String host = address.substring(0, colonIndex);
-    int port = Integer.parseInt(address.substring(colonIndex + 1));
-    InetAddress ipAddress = NetUtil.createInetAddressFromIpAddressString(host);
+      Endpoint endpoint, ChannelCredentials credentials) {
+    String host = endpoint.getHost();
+    int port = Integer.parseInt(endpoint.address.substring(host.length() + 1));
+    InetAddress ipAddress = endpoint.selectIpAddress();
     return ipAddress == null
         ? NettyChannelBuilder.forAddress(host, port, credentials)
             .defaultServiceConfig(SHUFFLED_ADDRESSES)
@@ -136,7 +151,12 @@ final class Connection {
 
   /** An overdue handshake continues: restarting it would add to the load of a busy server. */
   boolean isHandshakeOverdue() {
-    return phase == Phase.CONNECTING && silentTickCount >= MAX_SILENT_TICKS;
+    return phase == Phase.CONNECTING && silentTickCount >= overdueTickCount;
+  }
+
+  /** Returns null without TLS, and behind a proxy, which may route by the authority. */
+  @Nullable ResumableSession findSession() {
+    return isDirect ? ResumableSession.findSession(authority, stream.getAttributes()) : null;
   }
 
   int getOpenCallCount() {
@@ -164,6 +184,9 @@ final class Connection {
       return;
     }
     reserveBatch(framedBytes).addRequests(request);
+    if (!call.mayWait()) {
+      silence.expectResponse();
+    }
   }
 
   void cancelWait(long callId) {
@@ -196,7 +219,7 @@ final class Connection {
 
   /** Runs once in each tick. */
   void checkTimeouts(long nowNanos) {
-    if (openCalls.isEmpty() && phase != Phase.CONNECTING) {
+    if (openCalls.isEmpty() && phase != Phase.CONNECTING && !silence.isSilent()) {
       return;
     }
     if (canDeferPing()) {
@@ -204,8 +227,8 @@ final class Connection {
     } else {
       silentTickCount++;
     }
-    if (silentTickCount == SILENT_TICKS_BEFORE_PING) {
-      sendPing();
+    if (silentTickCount == SILENT_TICKS_BEFORE_PING && phase != Phase.CONNECTING) {
+      silence.startPing();
     } else if (isUnresponsive(nowNanos)) {
       openCalls.values().forEach(RetryingCall::recordPingTimeout);
       close("no response for " + silentTickCount * Dispatcher.TICK_MILLIS + " ms");
@@ -228,6 +251,41 @@ final class Connection {
     stream.sendMessage(RequestBatch.getDefaultInstance());
   }
 
+  private void handleSilence() {
+    // A large message delays the ping on a slow link, and a copy of it would only compete.
+    long nowNanos = System.nanoTime();
+    keepsCalls =
+        openCalls.values().stream()
+            .anyMatch(
+                call ->
+                    call.transfer != null
+                        || call.isInGracePeriod(nowNanos)
+                        || call.getRequest().getSerializedSize() > MAX_MOVED_REQUEST_BYTES);
+    if (!keepsCalls) {
+      substitute = dispatcher.probeOtherServers();
+    }
+  }
+
+  /**
+   * Retries the calls without a wait elsewhere, now that another server has answered and this one
+   * has not. The connection stays open, in case its server has only paused briefly.
+   */
+  void moveCallsIfSilent() {
+    if (!silence.isSilent() || keepsCalls) {
+      return;
+    }
+    keepsCalls = true;
+    Response unknown = createUnknownOutcome("no response to a ping");
+    for (Map.Entry<Long, RetryingCall> entry : Map.copyOf(openCalls).entrySet()) {
+      RetryingCall call = entry.getValue();
+      if (!call.mayWait() && call.transfer == null && openCalls.remove(entry.getKey(), call)) {
+        call.recordPingTimeout();
+        call.endAttempt(unknown, /* isFailover= */ true);
+      }
+    }
+    closeIfDrained();
+  }
+
   /**
    * Silence is normal for idle consumers, and their pings would outnumber a fleet's calls. A
    * message that a frozen server withholds loses at most a fifth of its visibility timeout to the
@@ -235,6 +293,7 @@ final class Connection {
    */
   private boolean canDeferPing() {
     if (phase != Phase.READY
+        || silence.isSilent()
         || silentTickCount >= SILENT_TICKS_BEFORE_PING
         || pingDeferralMillis >= MAX_PING_DEFERRAL_MILLIS) {
       return false;
@@ -263,6 +322,16 @@ final class Connection {
     // The tick in progress is not a silent one.
     silentTickCount = -1;
     pingDeferralMillis = 0;
+    boolean wasSilent = silence.isSilent();
+    silence.recordActivity();
+    if (wasSilent) {
+      // A busy server starts handshakes late, so this often saves it one.
+      if (substitute != null && substitute.isConnecting()) {
+        substitute.endpoint.cancelConnection(substitute);
+      }
+      substitute = null;
+      loop.execute(dispatcher::dispatchWaiting);
+    }
   }
 
   private void receiveBatch(ResponseBatch responses) {
@@ -283,6 +352,9 @@ final class Connection {
     for (Response response : responses.getResponsesList()) {
       endAttempt(response.getCallId(), response);
     }
+    if (isReady() && !endpoint.isShed()) {
+      dispatcher.leaveSilentServers();
+    }
     closeIfDrained();
   }
 
@@ -291,6 +363,9 @@ final class Connection {
     if (call != null) {
       endpoint.recordResponse(this, response);
       link.recordAttempt(call.getSentNanos());
+      if (!call.mayWait() && call.transfer == null) {
+        silence.recordLatency(System.nanoTime() - call.getSentNanos());
+      }
       call.endAttempt(response, phase == Phase.DRAINING);
       closeIfDrained();
     }
@@ -313,6 +388,7 @@ final class Connection {
       return;
     }
     phase = Phase.CLOSED;
+    silence.cancelTimer();
     channel.shutdownNow();
     endpoint.recordDisconnection(this, reason);
     dispatcher.removeConnection(this);

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -146,6 +147,7 @@ final class Dispatcher {
       if (connection != null
           && !endpoint.isEjected(nowNanos)
           && !endpoint.isShed()
+          && !endpoint.isSilent()
           && !call.shouldAvoid(endpoint.address)) {
         return connection;
       }
@@ -194,6 +196,35 @@ final class Dispatcher {
     Connection connection = new Connection(this, endpoint);
     connections.add(connection);
     return connection;
+  }
+
+  /** Returns the endpoint that the client is leaving for {@code target}, if any. */
+  @Nullable Endpoint findAbandonedEndpoint(Endpoint target) {
+    return target.isSuspect()
+        ? null
+        : endpoints.stream()
+            .filter(Endpoint::isAbandoned)
+            .max(Comparator.comparing(Endpoint::hasSession))
+            .orElse(null);
+  }
+
+  /**
+   * Asks for a sign of life from another server, whose answer shows that a connection's silence is
+   * not this client's fault. Returns the connection that it has opened for that, if any.
+   */
+  @Nullable Connection probeOtherServers() {
+    connections.stream().filter(Connection::isReady).forEach(ready -> ready.silence.startPing());
+    long nowNanos = System.nanoTime();
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.isHealthy(nowNanos)) {
+        return endpoint.openIfAbsent(nowNanos);
+      }
+    }
+    return null;
+  }
+
+  void leaveSilentServers() {
+    connections.forEach(Connection::moveCallsIfSilent);
   }
 
   void removeConnection(Connection connection) {
@@ -307,6 +338,9 @@ final class Dispatcher {
         peakOpenCallCount >= MIN_OPEN_CALLS_FOR_STANDBY ? 2 : Math.min(1, peakOpenCallCount);
     for (int index = 0; index < endpoints.size() && neededCount > 0; index++) {
       Endpoint endpoint = endpoints.get(index);
+      if (endpoint.isReconnectionDeferred(nowNanos) && !isClusterCold(nowNanos)) {
+        continue;
+      }
       Connection connection = endpoint.acquireConnection(nowNanos);
       if (connection != null && endpoint.isShed()) {
         connection.sendPing();

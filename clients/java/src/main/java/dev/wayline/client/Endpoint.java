@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -24,6 +26,9 @@ final class Endpoint {
   /** After an outage, servers give holders only 3 s more to renew. */
   private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(1);
 
+  /** Keeps background reconnections out of a failover, and spreads them at the server's return. */
+  private static final long MAX_RECONNECTION_DEFERRAL_NANOS = SECONDS.toNanos(8);
+
   private static final int FAILURES_BEFORE_EJECTION = 3;
   private static final int FAILURES_BEFORE_SUSPICION = 2;
   private static final int MAX_CANDIDATE_COUNT = 3;
@@ -36,11 +41,16 @@ final class Endpoint {
   private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
   private final Queue<Connection> candidates = new ArrayDeque<>();
   private boolean isShed;
+  private @Nullable UncachedResolver resolver;
+  private boolean bypassesDnsCache;
+  private boolean hasBeenReady;
+  private @Nullable ResumableSession session;
   private @Nullable Connection connection;
   private String lastError = "no response";
   private int disconnectionCount;
   private int consecutiveFailureCount;
   private long reconnectAtNanos;
+  private long deferredUntilNanos;
   private long ejectedUntilNanos;
   private long returnAtNanos = System.nanoTime();
   private long lastUsedNanos;
@@ -69,6 +79,7 @@ final class Endpoint {
   boolean isHealthy(long nowNanos) {
     return !hasFailed()
         && !isShed
+        && !isSilent()
         && !hasSlowLink()
         && !isEjected(nowNanos)
         && nowNanos - returnAtNanos >= 0;
@@ -88,13 +99,64 @@ final class Endpoint {
     return isShed;
   }
 
+  boolean isSilent() {
+    return connection != null && connection.silence.isSilent();
+  }
+
+  /** Returns whether the client is leaving a server that it had reached here. */
+  boolean isAbandoned() {
+    return hasBeenReady && isSuspect();
+  }
+
+  /**
+   * Returns the authority under which a connection to {@code target} resumes this endpoint's TLS
+   * session, or else its address. Each session is offered once, because a router that reads the TLS
+   * server name would lead back here.
+   */
+  String takeAuthority(Endpoint target) {
+    ResumableSession taken = session;
+    session = null;
+    return taken != null && taken.coversHost(target.getHost()) ? taken.authority() : target.address;
+  }
+
+  boolean hasSession() {
+    return session != null;
+  }
+
+  String getHost() {
+    return address.substring(0, address.lastIndexOf(':'));
+  }
+
+  /** Returns the connection if this call has opened it. */
+  @Nullable Connection openIfAbsent(long nowNanos) {
+    Connection previous = connection;
+    acquireConnection(nowNanos);
+    return previous == null ? connection : null;
+  }
+
+  /** Closes {@code unneeded} once it is idle, which counts as no failure. */
+  void cancelConnection(Connection unneeded) {
+    if (unneeded.equals(connection)) {
+      connection = null;
+    }
+    unneeded.startDrain();
+  }
+
+  /** Returns whether a reconnection that no call needs must still wait. */
+  boolean isReconnectionDeferred(long nowNanos) {
+    return disconnectionCount > 0 && nowNanos - deferredUntilNanos < 0;
+  }
+
   private boolean hasSlowLink() {
     return connection != null && connection.link.isSlow;
   }
 
   /** Returns whether another server behind this address might serve the calls better. */
   boolean isSuspect() {
-    return hasFailed() || isShed || consecutiveFailureCount >= FAILURES_BEFORE_SUSPICION;
+    return hasFailed()
+        || isShed
+        || isSilent()
+        || consecutiveFailureCount >= FAILURES_BEFORE_SUSPICION;
   }
 
   /** Does nothing without a connection, because {@link #acquireConnection} then opens one. */
@@ -111,6 +173,24 @@ final class Endpoint {
     if (source.equals(connection)) {
       isShed = shedFraction > shedThreshold;
     }
+  }
+
+  /**
+   * Returns the address for a new connection, or null if gRPC must resolve the name. Every second
+   * connection to a suspect name bypasses the JVM's cache; the others still suit a forward proxy.
+   */
+  @Nullable InetAddress selectIpAddress() {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(getHost());
+    if (literal != null || !isSuspect()) {
+      resolver = null;
+      return literal;
+    }
+    if (resolver == null) {
+      resolver = new UncachedResolver(getHost());
+    }
+    InetAddress resolved = resolver.pollAddress();
+    bypassesDnsCache = resolved != null && !bypassesDnsCache;
+    return bypassesDnsCache ? resolved : null;
   }
 
   String describeError() {
@@ -133,6 +213,8 @@ final class Endpoint {
     }
     disconnectionCount = 0;
     connection = ready;
+    hasBeenReady = true;
+    session = ready.findSession();
     recordShedFraction(ready, shedFraction);
     if (isCandidate && previous != null) {
       previous.startDrain();
@@ -152,6 +234,7 @@ final class Endpoint {
     long delayNanos = MIN_RECONNECT_DELAY_NANOS << Math.min(disconnectionCount++, 10);
     reconnectAtNanos =
         System.nanoTime() + applyJitter(Math.min(delayNanos, MAX_RECONNECT_DELAY_NANOS));
+    deferredUntilNanos = System.nanoTime() + applyJitter(MAX_RECONNECTION_DEFERRAL_NANOS);
   }
 
   void recordResponse(Connection source, Response response) {
@@ -175,8 +258,7 @@ final class Endpoint {
         && idle.isReady()
         && idle.getOpenCallCount() == 0
         && nowNanos - lastUsedNanos >= IDLE_TIMEOUT_NANOS) {
-      connection = null;
-      idle.startDrain();
+      cancelConnection(idle);
     }
   }
 

@@ -178,6 +178,10 @@ final class RetryingCall implements Call {
             .build();
   }
 
+  boolean mayWait() {
+    return waitMillis > 0;
+  }
+
   long getSentNanos() {
     return attempt == null ? startNanos : attempt.sentNanos();
   }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wayline.api.CredentialFiles;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import io.grpc.ServerCredentials;
 import io.grpc.TlsServerCredentials;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettySslContextServerCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -131,6 +135,32 @@ final class ClientOptionsTest extends ClientTestBase {
     assertThatThrownBy(() -> createOptions().setClientCertificate(certificate, key).build())
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("key.pem", "certificate.pem");
+  }
+
+  /** Both servers have one TLS context, as Wayline's have one ticket key. */
+  @Test
+  void failoverResumesTheTlsSessionOnAnotherEndpoint() throws Exception {
+    Path certificate = directory.resolve("certificate.pem");
+    Path key = directory.resolve("key.pem");
+    writeSelfSignedCertificate(certificate, key);
+    ServerCredentials credentials =
+        NettySslContextServerCredentials.create(
+            GrpcSslContexts.forServer(
+                    CredentialFiles.readPem(certificate), CredentialFiles.readPem(key))
+                .build());
+    stopServers();
+    server = new FakeServer(0, credentials);
+    standby = new FakeServer(0, credentials);
+    server.setHandler(ACQUIRE, request -> createGrant(1_000));
+    standby.setHandler(ACQUIRE, request -> createGrant(1_000));
+    WaylineClient client =
+        createClient(createFailoverOptions().setTrustedCertificates(certificate));
+    client.call(createAcquireRequest(0)).getOrThrow();
+
+    server.killServer();
+    client.call(createAcquireRequest(0)).getOrThrow();
+
+    assertThat(standby.tlsSession.getCreationTime()).isEqualTo(server.tlsSession.getCreationTime());
   }
 
   @Test

@@ -71,9 +71,12 @@ abstract class ClientTestBase {
   }
 
   final WaylineClient createFailoverClient() {
-    return createClient(
-        ClientOptions.newBuilder(List.of(standby.getEndpoint(), server.getEndpoint()))
-            .setPreferredEndpoint(server.getEndpoint()));
+    return createClient(createFailoverOptions());
+  }
+
+  final ClientOptions.Builder createFailoverOptions() {
+    return ClientOptions.newBuilder(List.of(standby.getEndpoint(), server.getEndpoint()))
+        .setPreferredEndpoint(server.getEndpoint());
   }
 
   static Request createAcquireRequest(int waitMillis) {

@@ -10,11 +10,14 @@ import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
 import dev.wayline.client.FakeServer.OpenCall;
 import io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +54,81 @@ final class FailoverTest extends ClientTestBase {
 
     assertThat(reply.get().response().hasAcquire()).isTrue();
     assertThat(standby.requests.element().getAcquire().getWaitMs()).isGreaterThan(30_000);
+  }
+
+  @Test
+  void callLeavesASilentServerWhoseConnectionStaysUsable() throws Exception {
+    List<String> failures = new CopyOnWriteArrayList<>();
+    AttemptObserver observer =
+        new AttemptObserver() {
+          @Override
+          public void onReceived(Attempt attempt, Response response) {
+            failures.add(response.getFailure().getMessage());
+          }
+        };
+    ExchangeClient client =
+        createClient(createFailoverOptions().setAttemptObserver(observer)).getExchangeClient();
+    // Three open calls give the client a standby connection.
+    client.send(createAcquireRequest(60_000), reply -> {});
+    OpenCall wait = server.takeCall();
+    client.send(createAcquireRequest(60_000), reply -> {});
+    client.send(createAcquireRequest(60_000), reply -> {});
+    waitUntil(() -> standby.streams.size() == 1);
+
+    server.answersPings = false;
+    Reply reply = client.send(createAcquireRequest(0)).get();
+    server.answersPings = true;
+    wait.sendResponse(createGrant(1_000));
+
+    assertThat(reply.response().hasAcquire()).isTrue();
+    assertThat(failures.get(0)).endsWith("no response to a ping");
+    sendUntilPreferredServerAnswers(client);
+    assertThat(server.streams).containsExactly(wait.stream());
+  }
+
+  @Test
+  void callStaysOnASilentServerWhileNoOtherAnswers() throws Exception {
+    standby.answersHandshakes = false;
+    standby.answersPings = false;
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    server.answersPings = false;
+    Future<Reply> reply = client.send(createAcquireRequest(0));
+    OpenCall call = server.takeCall();
+
+    waitUntil(() -> standby.streams.size() == 1);
+    call.sendResponse(createGrant(1_000));
+
+    assertThat(reply.get().attemptCount()).isEqualTo(1);
+    waitUntil(standby.streams::isEmpty);
+  }
+
+  @Test
+  void slowHandshakeOfAFailoverIsNotDuplicatedAtOnce() throws Exception {
+    FakeServer busy = new FakeServer(0);
+    busy.answersHandshakes = false;
+    busy.answersPings = false;
+    Map<String, FakeServer> targets = new ConcurrentHashMap<>();
+    Map<FakeServer, Long> connectedNanos = new ConcurrentHashMap<>();
+    ClientOptions.Builder options =
+        ClientOptions.newBuilder("a.invalid:1,b.invalid:1,c.invalid:1")
+            .setChannelFactory(
+                (address, loop) -> {
+                  FakeServer next = List.of(server, busy, standby).get(Math.min(targets.size(), 2));
+                  FakeServer target = targets.computeIfAbsent(address, key -> next);
+                  connectedNanos.putIfAbsent(target, System.nanoTime());
+                  return NettyChannelBuilder.forTarget(target.getEndpoint()).usePlaintext().build();
+                });
+    try {
+      Future<Reply> reply = createClient(options).getExchangeClient().send(createAcquireRequest(0));
+      server.takeCall();
+      server.killServer();
+
+      assertThat(reply.get().response().hasAcquire()).isTrue();
+      assertThat(Duration.ofNanos(connectedNanos.get(standby) - connectedNanos.get(busy)))
+          .isGreaterThan(Duration.ofMillis(2_500));
+    } finally {
+      busy.killServer();
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.WaylineGrpc;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Grpc;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -50,6 +51,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLSession;
 
 /** A scripted gRPC server on a loopback port. */
 final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInterceptor {
@@ -83,6 +85,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   volatile boolean answersPings = true;
   volatile boolean answersCancelledDequeues = true;
   volatile Duration delayPerBatch = Duration.ZERO;
+  volatile SSLSession tlsSession;
   volatile String expectedAuthorization;
   volatile Function<StreamObserver<PutStateResponse>, StreamObserver<PutStateRequest>> putHandler;
   volatile Consumer<StreamObserver<State>> getHandler;
@@ -224,6 +227,7 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    tlsSession = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
     String authorization =
         headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
     if (Objects.equals(authorization, expectedAuthorization)) {
