@@ -103,7 +103,7 @@ class InputMemoryTest {
         Closer connections = Closer.create()) {
       for (int index = 0; index < CONNECTION_COUNT; index++) {
         RawHttp http = server.openHttp();
-        connections.register(http::close);
+        connections.register(http);
         http.sendRequest(
             "POST /v1/leases/renew", ByteString.copyFromUtf8("{" + " ".repeat(100_000) + "}"));
         assertThat(http.readReply().status()).isEqualTo(200);
@@ -120,7 +120,7 @@ class InputMemoryTest {
         try (Closer connections = Closer.create()) {
           for (int index = 0; index < CONNECTION_COUNT; index++) {
             RawHttp http = server.openHttp();
-            connections.register(http::close);
+            connections.register(http);
             int waitCount = server.node.waitCount.get();
             http.sendHeaders("POST /v1/leases/acquire?wait_ms=60000", "a: " + PADDING);
             waitUntil(() -> server.node.waitCount.get() > waitCount || http.hasInput());

@@ -2,7 +2,6 @@ package dev.wayline.client;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.ProxyDetection;
-import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
@@ -299,11 +298,8 @@ final class Connection {
       return false;
     }
     for (RetryingCall call : openCalls.values()) {
-      DequeueRequest dequeue = call.getRequest().getDequeue();
-      int visibilityMillis =
-          dequeue.getVisibilityMs() == 0 ? Limits.DEFAULT_TTL_MILLIS : dequeue.getVisibilityMs();
-      if (dequeue.getWaitMs() <= pingDeferralMillis
-          || visibilityMillis / 5 < pingDeferralMillis + Dispatcher.TICK_MILLIS) {
+      if (call.getRequest().getDequeue().getWaitMs() <= pingDeferralMillis
+          || call.getMaxIdleMillis() < pingDeferralMillis + Dispatcher.TICK_MILLIS) {
         return false;
       }
     }

@@ -223,6 +223,10 @@ final class Dispatcher {
     return null;
   }
 
+  boolean hasHealthyConnection(long nowNanos) {
+    return endpoints.stream().anyMatch(endpoint -> endpoint.getHealthyConnection(nowNanos) != null);
+  }
+
   void leaveSilentServers() {
     connections.forEach(Connection::moveCallsIfSilent);
   }

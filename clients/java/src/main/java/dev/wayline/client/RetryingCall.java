@@ -34,6 +34,7 @@ final class RetryingCall implements Call {
 
   private static final int INITIAL_JITTER_MILLIS = 50;
   private static final int MAX_JITTER_MILLIS = 1_000;
+  private static final int MAX_IDLE_DELAY_MILLIS = 2_000;
 
   /** One ping timeout suggests a frozen server, and a second one the link. */
   private static final int PING_TIMEOUTS_OF_SLOW_LINK = 2;
@@ -288,7 +289,37 @@ final class RetryingCall implements Call {
       return;
     }
     int jitterMillis = INITIAL_JITTER_MILLIS << Math.min(attemptCount - 1, 10);
-    scheduleRetry(response, isFailover ? 0 : failure.getRetryAfterMs(), jitterMillis, isFailover);
+    int minDelayMillis =
+        Math.max(drawIdleDelayMillis(), isFailover ? 0 : failure.getRetryAfterMs());
+    scheduleRetry(response, minDelayMillis, jitterMillis, isFailover);
+  }
+
+  /**
+   * All of a lost server's idle consumers learn of it at once, and their handshakes would delay
+   * those of running jobs. A consumer that has waited long is the least needed.
+   */
+  private int drawIdleDelayMillis() {
+    long nowNanos = System.nanoTime();
+    if (attemptCount > 1
+        || pingTimeoutCount > 0
+        || !request.hasDequeue()
+        || dispatcher.hasHealthyConnection(nowNanos)) {
+      return 0;
+    }
+    long waitedMillis = Math.min(NANOSECONDS.toMillis(nowNanos - startNanos), waitMillis);
+    long maxMillis =
+        Math.min(
+            Math.min(2 * waitedMillis, MAX_IDLE_DELAY_MILLIS),
+            Math.min(getMaxIdleMillis(), NANOSECONDS.toMillis(deadlineNanos - nowNanos) / 2));
+    return maxMillis <= 0 ? 0 : (int) ThreadLocalRandom.current().nextLong(maxMillis);
+  }
+
+  /**
+   * Returns the part of a dequeue's visibility timeout that a lost delivery may spend unnoticed.
+   */
+  int getMaxIdleMillis() {
+    int visibilityMillis = request.getDequeue().getVisibilityMs();
+    return (visibilityMillis == 0 ? Limits.DEFAULT_TTL_MILLIS : visibilityMillis) / 5;
   }
 
   /** Returns whether a refusal with {@code code} also proves that no earlier attempt applies. */

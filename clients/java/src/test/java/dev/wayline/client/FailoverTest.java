@@ -132,6 +132,32 @@ final class FailoverTest extends ClientTestBase {
   }
 
   @Test
+  void idleConsumersOfAKilledServerDoNotAllReconnectAtOnce() throws Exception {
+    List<Long> retriedNanos = new CopyOnWriteArrayList<>();
+    standby.setHandler(
+        Request.OperationCase.DEQUEUE,
+        request -> {
+          retriedNanos.add(System.nanoTime());
+          return createDelivery("", 1, 1_000);
+        });
+    var dequeue = DequeueRequest.newBuilder().setQueue("queue").setWaitMs(60_000);
+    for (int index = 0; index < 32; index++) {
+      createFailoverClient()
+          .getExchangeClient()
+          .send(Request.newBuilder().setDequeue(dequeue).build(), reply -> {});
+      server.takeCall();
+    }
+    Thread.sleep(1_000);
+    long killedNanos = System.nanoTime();
+
+    server.killServer();
+
+    waitUntil(() -> retriedNanos.size() == 32);
+    assertThat(Duration.ofNanos(retriedNanos.get(31) - killedNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void idleConsumerPingsRarelyAndStillLeavesFrozenServer() throws Exception {
     var dequeue = DequeueRequest.newBuilder().setQueue("queue").setWaitMs(60_000);
     long startNanos = System.nanoTime();
