@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** One loop's logs: the one that it writes while its shards are busy, and those that it replays. */
 public final class CommitLogs {
   private static final long PERIOD_MILLIS = 1000;
-  private static final int BACKOFF_PERIOD_COUNT = 30;
+
+  /** Each log that the store does not take stalls its roots until it closes. */
+  private static final long BACKOFF_MILLIS = 30_000;
 
   /** A log has about this many entries in flight, so it saves writes above as many commits. */
   private static final int PIPELINE_DEPTH = 2;
@@ -37,7 +39,7 @@ public final class CommitLogs {
   private final Map<Long, LogReader> readersByLogId = new HashMap<>();
   private final BitSet committedShards = new BitSet();
   private @Nullable CommitLog log;
-  private long failedPeriodCount;
+  private long nextOpenMillis;
   private long periodStartMillis;
   private long periodCommitMillis;
   private double latencyMillis;
@@ -123,20 +125,19 @@ public final class CommitLogs {
     boolean needsLog = needsLog();
     committedShards.clear();
     periodCommitMillis = 0;
-    if (needsLog) {
-      if (log == null || (log.isClosed() && !isBackingOff(log))) {
-        log = new CommitLog(storage, this::computeIntervalMillis);
-      }
-      startPeriod();
-    } else if (log != null) {
+    if (log != null && (!needsLog || log.isClosed())) {
       log.close();
+      if (log.hasFailedFirstEntry()) {
+        nextOpenMillis = loop.getMonotonicMillis() + BACKOFF_MILLIS;
+      }
       log = null;
     }
-  }
-
-  /** Each log that the store does not take stalls its roots until its timeout. */
-  private boolean isBackingOff(CommitLog closed) {
-    return closed.hasFailedFirstEntry() && ++failedPeriodCount % BACKOFF_PERIOD_COUNT != 0;
+    if (needsLog && log == null && loop.getMonotonicMillis() >= nextOpenMillis) {
+      log = new CommitLog(storage, this::computeIntervalMillis);
+    }
+    if (log != null) {
+      startPeriod();
+    }
   }
 
   private boolean needsLog() {
