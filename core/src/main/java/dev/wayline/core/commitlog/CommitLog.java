@@ -57,6 +57,7 @@ public final class CommitLog {
   private long inFlightBytes;
   private long nextStartMillis;
   private double dueCheckpointCount;
+  private @Nullable Cancellable entryTimer;
   private boolean isEntryScheduled;
   private boolean isClosed;
 
@@ -146,6 +147,19 @@ public final class CommitLog {
     scheduleEntry();
   }
 
+  /**
+   * Starts the next entry now, since a contended key waits for it. The entry after it keeps its
+   * time, so the rate of entries does not rise.
+   */
+  public void expediteEntry() {
+    long delayMillis = nextStartMillis - loop.getMonotonicMillis();
+    if (entryTimer != null && delayMillis <= intervalMillis.getAsLong()) {
+      entryTimer.cancel();
+      entryTimer = null;
+      loop.execute(this::startEntry);
+    }
+  }
+
   /** Stops writing and acknowledging. The entries in flight may still be applied. */
   public void close() {
     if (isClosed) {
@@ -172,7 +186,7 @@ public final class CommitLog {
     isEntryScheduled = true;
     long delayMillis = nextStartMillis - loop.getMonotonicMillis();
     if (delayMillis > 0) {
-      loop.schedule(delayMillis, this::startEntry);
+      entryTimer = loop.schedule(delayMillis, this::startEntry);
     } else {
       // The loop's queued tasks may add to it.
       loop.execute(this::startEntry);
@@ -180,6 +194,7 @@ public final class CommitLog {
   }
 
   private void startEntry() {
+    entryTimer = null;
     // A checkpoint that is built with a delta names the position after this entry.
     long index = nextIndex++;
     PendingEntry entry = new PendingEntry();
@@ -209,7 +224,7 @@ public final class CommitLog {
   private void writeEntry(long index, PendingEntry entry, ByteString body) {
     storage.counters().incrementCounter(Counter.LOG_ENTRIES);
     long entryIntervalMillis = intervalMillis.getAsLong();
-    nextStartMillis = loop.getMonotonicMillis() + entryIntervalMillis;
+    nextStartMillis = Math.max(nextStartMillis, loop.getMonotonicMillis()) + entryIntervalMillis;
     pendingEntries.add(entry);
     inFlightBytes += entry.byteCount;
     EntryWriter writer =

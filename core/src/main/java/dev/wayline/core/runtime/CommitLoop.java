@@ -171,7 +171,9 @@ final class CommitLoop implements CommitLog.Member {
     if (root != null) {
       root.applyCall(call);
     }
-    schedule.recordCall(call);
+    if (schedule.recordCall(call) && log != null) {
+      log.expediteEntry();
+    }
   }
 
   /** Returns whether a root is loaded, and no commit is scheduled, in flight or delayed. */
@@ -298,7 +300,6 @@ final class CommitLoop implements CommitLog.Member {
    * Releases what waits for the versions up to {@code sequence}, which a write has proved. Returns
    * the last key of their {@link Root#expectRelease} calls.
    */
-  @CanIgnoreReturnValue
   private @Nullable String confirmCommits(Root current, long sequence) {
     List<Root.Commit> commits = new ArrayList<>(1);
     while (!unconfirmedCommits.isEmpty()
@@ -402,7 +403,14 @@ final class CommitLoop implements CommitLog.Member {
   public void onAcknowledged(CommitLog source, long sequence) {
     if (source.equals(log)) {
       Root current = requireNonNull(root);
-      current.getScope().runTask(() -> confirmCommits(current, sequence));
+      current.getScope().runTask(() -> confirmDeltas(current, sequence));
+    }
+  }
+
+  private void confirmDeltas(Root current, long sequence) {
+    String expectedReleaseKey = confirmCommits(current, sequence);
+    if (expectedReleaseKey != null) {
+      schedule.expectRelease(expectedReleaseKey);
     }
   }
 

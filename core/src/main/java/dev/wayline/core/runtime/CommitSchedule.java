@@ -44,11 +44,21 @@ final class CommitSchedule implements Cancellable {
     return lingerMillis > 0;
   }
 
-  /** Ends a linger that waits for {@code call}, which must have been applied. */
-  void recordCall(Call call) {
-    if (lingerTimer != null && lingerTimer.recordCall(call) && isLingering) {
+  /** Notes a grant that a log has confirmed. A log needs no linger, since its entries overlap. */
+  void expectRelease(String key) {
+    if (lingerTimer == null) {
+      lingerTimer = new LingerTimer(loop);
+    }
+    var _ = lingerTimer.startLinger(key, 0);
+  }
+
+  /** Returns whether {@code call}, which must have been applied, is the awaited release. */
+  boolean recordCall(Call call) {
+    boolean isAwaited = lingerTimer != null && lingerTimer.recordCall(call);
+    if (isAwaited && isLingering) {
       endDelay();
     }
+    return isAwaited;
   }
 
   @Override
