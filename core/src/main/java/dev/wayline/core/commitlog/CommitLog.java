@@ -6,6 +6,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.RootDelta;
 import java.util.ArrayDeque;
@@ -25,10 +26,10 @@ public final class CommitLog {
   private static final int MAX_IN_FLIGHT_BYTES = 32 << 20;
 
   /** The entries that a load replays, if they are small. */
-  static final int MAX_TAIL_COUNT = 128;
+  private static final int MAX_TAIL_COUNT = 128;
 
   /** Checkpoints that fall this many times behind close the log, which bounds a replay. */
-  static final int MAX_TAIL_FACTOR = 4;
+  private static final int MAX_TAIL_FACTOR = 4;
 
   /** An entry that takes this long beyond the usual latency closes the log. */
   private static final long ENTRY_TIMEOUT_MILLIS = 1500;
@@ -116,14 +117,15 @@ public final class CommitLog {
     this.loop = storage.loop();
     this.intervalMillis = intervalMillis;
     this.id = loop.getRandom().nextLong();
-    long flushBytes = storage.config().rootFlushBytes();
-    // The rows of the tail stay in memory until their roots' flushes.
-    this.maxTailBytes =
-        Math.clamp(
-            storage.config().limits().stateBytes() / 32,
-            16 * flushBytes,
-            MAX_TAIL_COUNT * flushBytes);
+    this.maxTailBytes = computeMaxTailBytes(storage.config());
     this.entryOverheadBytes = maxTailBytes / MAX_TAIL_COUNT;
+  }
+
+  /** The rows of the tail stay in memory until their roots' flushes. */
+  static long computeMaxTailBytes(NodeConfig config) {
+    long flushBytes = config.rootFlushBytes();
+    return Math.clamp(
+        config.limits().stateBytes() / 32, 16 * flushBytes, MAX_TAIL_COUNT * flushBytes);
   }
 
   public boolean isClosed() {

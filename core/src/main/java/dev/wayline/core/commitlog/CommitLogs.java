@@ -31,6 +31,9 @@ public final class CommitLogs {
   /** A single shard gains from the pipeline too, once it is being written most of the time. */
   private static final double BUSY_SHARD_FRACTION = 0.8;
 
+  /** The loads of one failover start within about this time, and share a reader. */
+  private static final long READER_CHECK_MILLIS = 250;
+
   private static final double LATENCY_WEIGHT = 1 / 64.0;
 
   private final Storage storage;
@@ -106,9 +109,10 @@ public final class CommitLogs {
 
   private void dropWhenIdle(long logId, LogReader reader) {
     loop.schedule(
-        PERIOD_MILLIS,
+        READER_CHECK_MILLIS,
         () -> {
           if (reader.isIdle()) {
+            reader.releaseMemory();
             readersByLogId.remove(logId);
           } else {
             dropWhenIdle(logId, reader);

@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.GetResult;
@@ -42,8 +43,15 @@ final class LogReader {
   /** More entries than a running writer starts during one read and one write. */
   private static final int FENCE_LEAD_COUNT = 8;
 
+  /** Leaves half of the pool to the rows and request records of the loads that follow. */
+  private static final double MAX_POOL_FRACTION = 0.5;
+
+  private static final long POOL_RETRY_MILLIS = 10;
+
   private final Storage storage;
   private final long logId;
+  private final MemoryPool pool;
+  private final MemoryPool.Reservation memory;
   private final Map<Long, Slot> slots = new HashMap<>();
   private final Set<Replay> replays = new LinkedHashSet<>();
 
@@ -89,6 +97,8 @@ final class LogReader {
   LogReader(Storage storage, long logId) {
     this.storage = storage;
     this.logId = logId;
+    this.pool = storage.stateMemory().getLoadLimit().getReadPool();
+    this.memory = pool.openReservation();
   }
 
   /** Reports the entries from {@code firstIndex} up to a fence, in a later task. */
@@ -99,12 +109,31 @@ final class LogReader {
       Runnable onFailedRequest) {
     Replay replay = new Replay(firstIndex, onEntries, onFailure, onFailedRequest);
     replays.add(replay);
-    storage.loop().execute(this::advanceReplays);
+    storage.loop().execute(this::reserveMemory);
     return () -> replays.remove(replay);
   }
 
   boolean isIdle() {
     return replays.isEmpty();
+  }
+
+  /** Ends the use of this reader, which must be idle. */
+  void releaseMemory() {
+    memory.releaseAll();
+  }
+
+  /** The tail's size is unknown, so this reserves that of one of this server's own logs. */
+  private void reserveMemory() {
+    if (isIdle()) {
+      return;
+    }
+    long byteCount =
+        Math.min(CommitLog.computeMaxTailBytes(storage.config()), pool.getCapacityBytes() / 4);
+    if (memory.tryGrowTo(byteCount, MAX_POOL_FRACTION)) {
+      advanceReplays();
+    } else {
+      storage.loop().schedule(POOL_RETRY_MILLIS, this::reserveMemory);
+    }
   }
 
   private Slot getSlot(long index) {

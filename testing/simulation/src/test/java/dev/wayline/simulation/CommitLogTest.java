@@ -14,6 +14,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.commitlog.LogCodec;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.node.ObjectInspector;
+import dev.wayline.core.node.WaylineNode;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.CommitLogMode;
@@ -109,6 +110,21 @@ final class CommitLogTest {
     script.scheduler.runForMillis(10_000);
 
     assertThat(script.cluster.sumCounter(Counter.LOG_FENCES)).isPositive();
+    stopLoadAndVerifyValues();
+  }
+
+  @Test
+  void rootsMoveToAReturningServerWithFewFences() {
+    startLoad(3);
+    script.cluster.getProcess("s0:1").kill();
+    script.scheduler.runForMillis(5_000);
+
+    script.cluster.startServer("s0:1");
+    long fenceCount = measureCounter(Counter.LOG_FENCES, 20_000);
+
+    WaylineNode returned = (WaylineNode) script.cluster.getProcess("s0:1").getNode();
+    assertThat(returned.getCounters().getTotal(Counter.LOG_ENTRIES)).isPositive();
+    assertThat(fenceCount).as("the fences for about 21 moves").isLessThan(5);
     stopLoadAndVerifyValues();
   }
 
