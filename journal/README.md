@@ -29,6 +29,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [client-retries](decisions/client-retries.md) | 2027-01-08 | The Java client's retry budget and window, and what settles an attempt with an unknown outcome. |  |
 | [cold-start](decisions/cold-start.md) | 2027-01-08 | What compilation costs a server that starts under load, and the options for reducing it. |  |
 | [command-subreaper](decisions/command-subreaper.md) | 2027-01-10 | Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`. |  |
+| [commit-log](decisions/commit-log.md) | 2027-01-10 | The design of a commit log that a loop's busy shards share, and of its alternative, few roots. |  |
 | [committer](decisions/committer.md) | 2027-01-08 | Event loops own the roots, commands apply on arrival, and every reply waits for a CAS. |  |
 | [concurrent-ci](decisions/concurrent-ci.md) | 2027-01-10 | CI builds once and runs all suites together, under one slot for each core, and admits integration tests only while the load is low. |  |
 | [congestion-control](decisions/congestion-control.md) | 2027-01-08 | Each loop finds the rate that the store accepts with CUBIC, and paces a throttled prefix by itself. |  |
@@ -37,12 +38,14 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [credential-reload](decisions/credential-reload.md) | 2027-01-08 | Servers and clients load changed tokens and certificates without a restart. |  |
 | [damaged-values](decisions/damaged-values.md) | 2027-01-08 | A damaged inline value leaves its root readable, so that a holder can replace it. |  |
 | [duplicate-in-another-group](decisions/duplicate-in-another-group.md) | 2027-01-10 | A unique ID stores its message's group, replies list duplicates, and a duplicate that names another group fails its request. |  |
-| [ending-a-handlers-work](decisions/ending-a-handlers-work.md) | 2027-01-10 | After a task timeout or a grace period, the libraries keep renewing, kill the handler's subprocesses, wait for the rest, and end the process if a thread stays blocked. |  |
+| [ending-a-handlers-work](decisions/ending-a-handlers-work.md) | 2027-01-10 | After a task timeout or a grace period, the libraries keep renewing, kill the handler's subprocesses, wait for the rest, and end the process if a thread stays blocked. | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) (how Java finds the work) |
 | [evacuation](decisions/evacuation.md) | 2027-01-08 | How the cost and memory of copying live payloads out of mostly dead objects are bounded. |  |
 | [expiry-rule](decisions/expiry-rule.md) | 2027-01-08 | One rule delays a lease's expiry after any stall, in place of four mechanisms with thresholds. |  |
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
+| [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) | 2027-01-10 | After any unsuccessful attempt, a handler's threads are interrupted and its subprocesses killed. Work that may be another handler's keeps the key, but is not ended. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
 | [generator-cost](decisions/generator-cost.md) | 2027-01-10 | Logical clients became callbacks on polling event loops and the history is checked after the run, which made a generator 1.7 to 2.4 times as cheap; it exits with 3 when its own delays affect a result. |  |
+| [goodput-under-overload](decisions/goodput-under-overload.md) | 2027-01-10 | Removing the feedback that made more load deliver less. |  |
 | [group-failure](decisions/group-failure.md) | 2027-01-10 | A group with a removed message ends as failed, in the one commit that used to finish it, and passes that on to the groups that wait for it. |  |
 | [groups](decisions/groups.md) | 2027-01-08 | Detecting that a group has no message left, from counts in each partition and rounds of confirmation. |  |
 | [history-checker](decisions/history-checker.md) | 2027-01-08 | How the checker judges the promises from the clients' records alone, at the peak's rate. |  |
@@ -71,7 +74,9 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [planted-bugs-with-directed-tests](decisions/planted-bugs-with-directed-tests.md) | 2027-01-09 | A planted bug that random seeds miss names a directed test. |  |
 | [priorities](decisions/priorities.md) | 2027-01-08 | How priorities and attributes are stored and scheduled, at no cost to queues that do not use them. |  |
 | [process-group-kill](decisions/process-group-kill.md) | 2027-01-08 | A watchdog process kills a command before its lease ends, even if the CLI is killed or frozen. |  |
+| [prompt-feature-level](decisions/prompt-feature-level.md) | 2027-01-10 | The server that replaces the last older one activates level 4 as it registers, and plain receipts have a nonce below that level too. |  |
 | [python-client](decisions/python-client.md) | 2027-01-08 | The Python client's transport, failure detection and renewals while a handler holds the GIL. |  |
+| [python-work-after-a-failure](decisions/python-work-after-a-failure.md) | 2027-01-10 | An exception, a loss or a cancellation ends the handler's work as a timeout does. The code that starts a thread tells work from a library's service, and a pool's users tell whether it may be terminated. |  |
 | [queue-design](decisions/queue-design.md) | 2027-01-08 | Batched items replace one object for each message; the figures of both. |  |
 | [receipt-nonce](decisions/receipt-nonce.md) | 2027-01-10 | A receipt carries a random number of the partition's load, so one that a rollback has undone settles nothing. |  |
 | [recovery](decisions/recovery.md) | 2027-01-08 | How `recover` takes effect although reads of `format` and `alarm` lag. |  |
@@ -103,11 +108,13 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [task-protocol](decisions/task-protocol.md) | 2027-01-08 | The steps of a task across its key and its partition, and five changes to the first design. |  |
 | [tenant-flood](decisions/tenant-flood.md) | 2027-01-08 | Keeping one tenant's flood of enqueues from delaying the others. |  |
 | [time-floor](decisions/time-floor.md) | 2027-01-10 | Each load of a root starts its new tokens and sequence numbers above the time, so an undetected rollback repeats none. |  |
+| [tls-resumption](decisions/tls-resumption.md) | 2027-01-10 | The ticket key of TLS 1.3 is derived from the TLS files, so a failover's handshake costs a survivor about 0.3 ms in place of 1 ms. |  |
 | [unique-ids](decisions/unique-ids.md) | 2027-01-08 | Unique IDs are paged rows of a queue's first partition. |  |
 | [unsent-deliveries](decisions/unsent-deliveries.md) | 2027-01-08 | A delivery that reaches no consumer uses no attempt. |  |
 | [unsequenced-task-counts](decisions/unsequenced-task-counts.md) | 2027-01-10 | The sequencer counts its delayed arrivals, so no count pauses producers, and `ordered_by_key` cannot be turned on while a queue has messages. |  |
 | [update-queue-settings](decisions/update-queue-settings.md) | 2027-01-10 | The new operation `UpdateQueueSettings` keeps omitted settings, so a repeat is the same request and the clients read nothing first. |  |
 | [upgrade-cleanup](decisions/upgrade-cleanup.md) | 2027-01-08 | Cleanup and memory while format 1 is converted. |  |
+| [upload-checksums](decisions/upload-checksums.md) | 2027-01-10 | The start-up probe tests each endpoint with a wrong CRC32C, and uploads then omit the MD5 where that is refused. |  |
 | [virtual-cpu](decisions/virtual-cpu.md) | 2027-01-08 | The job cycle's model charges CPU time on the virtual clock. |  |
 | [withheld-messages-flag](decisions/withheld-messages-flag.md) | 2027-01-10 | The reply has `has_withheld_messages`, and the partition no longer probes keys to prove that none of them has just become free. |  |
 | [witness-cost](decisions/witness-cost.md) | 2027-01-08 | A check of the witness takes one write, so that a quiet server's calls are not slowed. |  |
@@ -169,12 +176,13 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cli-unkillable-command](bugs/cli/cli-unkillable-command.md) | 2027-01-09 | The CLI released the lease of a command that it could not kill |  |
 | [cli-work-wait-exits-early](bugs/cli/cli-work-wait-exits-early.md) | 2027-01-09 | `work --wait` lost its consumers one by one, and exited early |  |
 | [cli-work-wait-kills-job](bugs/cli/cli-work-wait-kills-job.md) | 2027-01-09 | `work --wait --concurrency` killed its commands in an outage |  |
-| [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) | 2027-01-10 | `work` killed the output filter of a step under `timeout` |  |
+| [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) | 2027-01-10 | `work` killed the output filter of a step under `timeout` | [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) (what remains) |
 | [inspect-empty-name](bugs/cli/inspect-empty-name.md) | 2027-01-09 | `wayline inspect object ""` printed a stack trace |  |
 | [launcher-inherits-glob-options](bugs/cli/launcher-inherits-glob-options.md) | 2027-01-09 | The launcher failed with the caller's `noglob` or `failglob` |  |
 | [launcher-replaces-variables](bugs/cli/launcher-replaces-variables.md) | 2027-01-09 | The launcher replaced exported variables |  |
 | [message-file-array-name](bugs/cli/message-file-array-name.md) | 2027-01-09 | A message file accepted `"key": [""]` |  |
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
+| [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) | 2027-01-10 | A process that has a named pipe open only for reading is now an output filter. |  |
 | [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) (the rule on process groups) |
 | [worker-starts-task-after-stop](bugs/cli/worker-starts-task-after-stop.md) | 2027-01-09 | `work` and the Java worker started a task after their stop |  |
 
@@ -206,9 +214,10 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [edited-receipt](bugs/groups/edited-receipt.md) | 2027-01-09 | An edited receipt added to a closed group, and revealed a foreign key's token |  |
 | [group-default-priority](bugs/groups/group-default-priority.md) | 2027-01-09 | A repeated `CreateGroup` was refused for stating the default priority |  |
 | [group-retry-has-present-status](bugs/groups/group-retry-has-present-status.md) | 2027-01-09 | A retried group call returns the present status |  |
+| [groups-finish-after-rollback-or-upgrade](bugs/groups/groups-finish-after-rollback-or-upgrade.md) | 2027-01-10 | Three of the four remaining cases now fail the group; an old unique ID's group was never stored. |  |
 | [recreate-stale-status](bugs/groups/recreate-stale-status.md) | 2027-01-09 | A repeated `CreateGroup` returned an outdated status |  |
 | [recreated-group-finishes-early](bugs/groups/recreated-group-finishes-early.md) | 2027-01-09 | A group that was created again after a recovery finished early |  |
-| [recreated-group-with-only-duplicates](bugs/groups/recreated-group-with-only-duplicates.md) | 2027-01-10 | After a recovery, a duplicate unique ID now joins its group, so a group that was lost and created again waits for the originals in partition 0. |  |
+| [recreated-group-with-only-duplicates](bugs/groups/recreated-group-with-only-duplicates.md) | 2027-01-10 | After a recovery, a duplicate unique ID now joins its group, so a group that was lost and created again waits for the originals in partition 0. | [groups-finish-after-rollback-or-upgrade](bugs/groups/groups-finish-after-rollback-or-upgrade.md) |
 | [refused-completion-keeps-hold](bugs/groups/refused-completion-keeps-hold.md) | 2027-01-09 | A refused completion kept a closed group from finishing |  |
 
 ### java
@@ -300,7 +309,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [python-fork-hangs-worker-start](bugs/python/python-fork-hangs-worker-start.md) | 2027-01-09 | `run_worker` hung at its start when another thread created a process pool |  |
 | [python-frame-read-deadlock](bugs/python/python-frame-read-deadlock.md) | 2027-01-09 | `task_timeout` could freeze a worker on Python 3.11 |  |
 | [python-gather-cancel-no-refund](bugs/python/python-gather-cancel-no-refund.md) | 2027-01-09 | Ctrl-C on asyncio workers under `gather` lost refunds |  |
-| [python-gil-plain-lease](bugs/python/python-gil-plain-lease.md) | 2027-01-09 | Open: Python code that holds the GIL loses a plain lease |  |
+| [python-gil-plain-lease](bugs/python/python-gil-plain-lease.md) | 2027-01-10 | A detached backup process, shared by all clients with equal settings, renews leases and tasks while their holder is stalled. |  |
 | [python-gil-short-stalls](bugs/python/python-gil-short-stalls.md) | 2027-01-09 | Many short holds of the GIL made dead letters of other loops' tasks |  |
 | [python-gil-sibling-loop](bugs/python/python-gil-sibling-loop.md) | 2027-01-09 | While one handler held the GIL, other loops' tasks became dead letters |  |
 | [python-grace-period-ignores-upload](bugs/python/python-grace-period-ignores-upload.md) | 2027-01-09 | Python's `grace_period` did not end the upload of a returned checkpoint |  |
@@ -472,6 +481,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [request-records-refuse-new-work](bugs/requests/request-records-refuse-new-work.md) | 2027-01-09 | Request records alone refused nearly all new work |  |
 | [requests-of-old-releases](bugs/requests/requests-of-old-releases.md) | 2027-01-09 | Two wrong answers that earlier releases cause |  |
 | [retrying-proxy-hides-applied-call](bugs/requests/retrying-proxy-hides-applied-call.md) | 2027-01-09 | Behind a proxy that retries, an applied call is reported as not applied |  |
+| [reused-id-of-format-1](bugs/requests/reused-id-of-format-1.md) | 2027-01-10 | Enqueues, dequeues and refused writes now conflict with another request's record of 0.1.0; three other cases have no fix. |  |
 | [reused-id-other-partition](bugs/requests/reused-id-other-partition.md) | 2027-01-09 | One generated request ID added two messages | [request-id-scope](decisions/request-id-scope.md) |
 | [second-commit-orphans-call](bugs/requests/second-commit-orphans-call.md) | 2027-01-09 | A handover between a release's two commits left it unanswered |  |
 | [slow-upload-outcome](bugs/requests/slow-upload-outcome.md) | 2027-01-09 | An upload that outlasted the request records got a wrong outcome |  |
@@ -500,6 +510,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [minio-drives-pass-probe](bugs/store/minio-drives-pass-probe.md) | 2027-01-09 | MinIO with several drives passed the probe |  |
 | [probe-skips-endpoint](bugs/store/probe-skips-endpoint.md) | 2027-01-09 | The store probe passed without reaching every endpoint |  |
 | [probe-takes-throttling-as-verdict](bugs/store/probe-takes-throttling-as-verdict.md) | 2027-01-09 | The store probe took a proxy's 429 as a verdict |  |
+| [s3-and-grpc-mismatches](bugs/store/s3-and-grpc-mismatches.md) | 2027-01-10 | Mismatches with the documents of Amazon S3 and gRPC |  |
 | [seaweedfs-stores-damaged-upload](bugs/store/seaweedfs-stores-damaged-upload.md) | 2027-01-09 | SeaweedFS stored damaged uploads, and does not sync |  |
 | [truncated-object-not-reported](bugs/store/truncated-object-not-reported.md) | 2027-01-09 | A truncated object was never reported as damaged |  |
 | [unavailable-source-stops-evacuation](bugs/store/unavailable-source-stops-evacuation.md) | 2027-01-09 | Unavailable objects stopped the evacuation of all others |  |
@@ -535,6 +546,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [haproxy-drain-expires-leases](bugs/transport/haproxy-drain-expires-leases.md) | 2027-01-09 | Behind HAProxy, a graceful stop of the last servers expired leases |  |
 | [health-check-takes-request-memory](bugs/transport/health-check-takes-request-memory.md) | 2027-01-09 | Health checks without credentials made a server refuse renewals |  |
 | [http-headers-exhaust-heap](bugs/transport/http-headers-exhaust-heap.md) | 2027-01-09 | Incomplete HTTP headers exhausted the heap |  |
+| [idle-connections-prolong-drain](bugs/transport/idle-connections-prolong-drain.md) | 2027-01-10 | Rarely used HTTP connections prolonged a graceful stop |  |
 | [incomplete-input-exhausts-heap](bugs/transport/incomplete-input-exhausts-heap.md) | 2027-01-09 | Incomplete input exhausted the heap |  |
 | [last-server-fails-open-upload](bugs/transport/last-server-fails-open-upload.md) | 2027-01-09 | An open upload failed when every server shut down |  |
 | [long-headers-close-waiting-calls](bugs/transport/long-headers-close-waiting-calls.md) | 2027-01-09 | The input budget closed admitted calls without a response |  |
