@@ -13,6 +13,9 @@ import dev.wayline.core.expiry.ExpiryEvidence.RootEvidence;
 public final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
+  /** Lets one check suffice, although it may measure a millisecond more of lag. */
+  private static final long CHECK_MARGIN_MILLIS = 8;
+
   private final ServerStalls serverStalls;
   private GracePeriods gracePeriods = GracePeriods.EMPTY;
 
@@ -20,6 +23,7 @@ public final class RootStalls {
   private long provenMillis;
 
   private long pendingSinceMillis = NONE;
+  private long awaitedMillis;
 
   /** Whether the pending load or commit continues a stall of unknown length. */
   private boolean isStallInherited;
@@ -99,10 +103,10 @@ public final class RootStalls {
       return true;
     }
     serverStalls.requestPeerCheck(deadlineMillis, nowMillis);
+    awaitedMillis = ExpiryRule.computeGraceEndMillis(deadlineMillis, evidence);
     if (!ExpiryRule.isAwaitingCommit(deadlineMillis, evidence.root())) {
-      long graceEndMillis = ExpiryRule.computeGraceEndMillis(deadlineMillis, evidence);
-      serverStalls.requestPeerCheck(
-          graceEndMillis + evidence.server().input().getTransitMillis(), nowMillis);
+      long transitMillis = evidence.server().input().getTransitMillis();
+      serverStalls.requestPeerCheck(awaitedMillis + transitMillis + CHECK_MARGIN_MILLIS, nowMillis);
     }
     // The commit that began the server's stall may have been abandoned, so only another can end it.
     if (pendingSinceMillis == NONE
@@ -117,9 +121,9 @@ public final class RootStalls {
     return deadlineMillis <= Math.max(nowMillis, gracePeriods.getLatestEndMillis());
   }
 
-  /** Returns the end of the root's own last grace period. */
-  public long getGraceEndMillis() {
-    return gracePeriods.getLatestEndMillis();
+  /** Returns the end of the grace period of the last deadline that could not expire. */
+  public long getAwaitedMillis() {
+    return awaitedMillis;
   }
 
   private ExpiryEvidence collectEvidence(long nowMillis) {

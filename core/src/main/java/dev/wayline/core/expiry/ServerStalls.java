@@ -13,6 +13,9 @@ public final class ServerStalls {
   private static final long MAX_LEAD_MILLIS = 1000;
   private static final long MIN_CHECK_INTERVAL_MILLIS = 100;
 
+  /** A check skips a peer with a heartbeat in flight. After this time, the periodic ones suffice. */
+  private static final long CHECK_RETRY_MILLIS = 200;
+
   private GracePeriods gracePeriods = GracePeriods.EMPTY;
 
   /** Of all servers. It stands still during an overload. */
@@ -62,11 +65,11 @@ public final class ServerStalls {
     this.checkPeers = checkPeers;
   }
 
-  /** Starts a check if {@code timeMillis} has passed, unless one has started since or recently. */
+  /** Starts a check if {@code timeMillis} has passed, unless one has started very recently. */
   synchronized void requestPeerCheck(long timeMillis, long nowMillis) {
     if (checkPeers != null
         && timeMillis <= nowMillis
-        && peerCheckMillis < Math.min(timeMillis, nowMillis - MIN_CHECK_INTERVAL_MILLIS)) {
+        && peerCheckMillis < Math.min(timeMillis + CHECK_RETRY_MILLIS, nowMillis - MIN_CHECK_INTERVAL_MILLIS)) {
       peerCheckMillis = nowMillis;
       checkPeers.run();
     }

@@ -83,11 +83,11 @@ final class ExpiryTimer implements Cancellable {
     if (remainingMillis > 0) {
       return remainingMillis;
     }
-    long pollMillis = Math.clamp(-remainingMillis / 8, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
-    long nowMillis = loop.getMonotonicMillis();
-    long graceEndMillis = stalls.getGraceEndMillis();
-    return graceEndMillis > nowMillis
-        ? Math.min(pollMillis, graceEndMillis - nowMillis)
-        : pollMillis;
+    long graceMillis = stalls.getAwaitedMillis() - loop.getMonotonicMillis();
+    if (graceMillis > 0) {
+      return Math.min(graceMillis, MAX_POLL_MILLIS);
+    }
+    long waitedMillis = Math.min(-remainingMillis, -graceMillis);
+    return Math.clamp(waitedMillis / 8, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
   }
 }
