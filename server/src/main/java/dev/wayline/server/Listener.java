@@ -111,6 +111,12 @@ final class Listener extends ChannelInitializer<Channel> {
     }
   }
 
+  /** After the loss of a server, its holders' renewals wait behind these handshakes. */
+  void reportHandshakeDelay(NettyLoop loop) {
+    loop.setInputDelaySource(
+        requireNonNull(managers.get(loop.getEventLoop()))::getHandshakeDelayMillis);
+  }
+
   private void startReading(ClientConnection connection) {
     Channel channel = connection.getChannel();
     configureSocket(channel.config());

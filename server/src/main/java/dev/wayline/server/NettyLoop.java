@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 
@@ -24,6 +25,8 @@ final class NettyLoop implements Loop {
   private final EventLoop eventLoop;
   private final TimerBuckets timers;
   private final RandomGenerator random;
+
+  private volatile LongSupplier inputDelayMillis = () -> 0;
 
   private NettyLoop(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -61,6 +64,16 @@ final class NettyLoop implements Loop {
   public long getCpuMillisPerCore() {
     return TimeUnit.NANOSECONDS.toMillis(SYSTEM.getProcessCpuTime())
         / SYSTEM.getAvailableProcessors();
+  }
+
+  /** {@code source} runs on this loop. */
+  void setInputDelaySource(LongSupplier source) {
+    inputDelayMillis = source;
+  }
+
+  @Override
+  public long getInputDelayMillis() {
+    return inputDelayMillis.getAsLong();
   }
 
   @Override

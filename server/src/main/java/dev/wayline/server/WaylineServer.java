@@ -98,6 +98,7 @@ final class WaylineServer {
                     gateways,
                     httpApi,
                     grpcApi));
+    loops.forEach(listener::reportHandshakeDelay);
   }
 
   /**

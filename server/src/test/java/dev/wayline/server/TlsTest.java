@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.server.security.RefusedException;
@@ -18,11 +19,15 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
@@ -71,6 +76,41 @@ class TlsTest {
         http.sendHeaders("GET /metrics");
         assertThat(http.readReply().getText()).contains("reason=\"memory\"");
       }
+    }
+  }
+
+  @Test
+  void loopReportsTheWaitOfQueuedHandshakes() throws Exception {
+    try (TestServer server = new TestServer(loadSecurity(issueCertificate(AUTHORITY)));
+        Closer sockets = Closer.create()) {
+      CountDownLatch connected = new CountDownLatch(1);
+      AtomicBoolean hasDelay = new AtomicBoolean();
+      for (NettyLoop loop : server.loops) {
+        loop.execute(
+            () -> {
+              Uninterruptibles.awaitUninterruptibly(connected);
+              awaitInputDelay(loop, hasDelay);
+            });
+      }
+      for (int index = 0; index < 400; index++) {
+        sockets.register(new Socket(InetAddress.getLoopbackAddress(), server.port));
+      }
+
+      connected.countDown();
+
+      TestServer.waitUntil(hasDelay::get);
+      for (NettyLoop loop : server.loops) {
+        TestServer.waitUntil(
+            () -> loop.getEventLoop().submit(loop::getInputDelayMillis).get() == 0);
+      }
+    }
+  }
+
+  private static void awaitInputDelay(NettyLoop loop, AtomicBoolean hasDelay) {
+    if (loop.getInputDelayMillis() > 0) {
+      hasDelay.set(true);
+    } else if (!hasDelay.get()) {
+      loop.schedule(0, () -> awaitInputDelay(loop, hasDelay));
     }
   }
 

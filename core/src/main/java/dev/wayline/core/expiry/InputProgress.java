@@ -4,7 +4,7 @@ package dev.wayline.core.expiry;
  * How far some event loops have got with their input.
  *
  * @param processedMillis each loop has read its sockets and run its queued tasks up to this time
- * @param lagMillis how long a task waits for the slowest loop
+ * @param lagMillis how long a task or a new connection waits for the slowest loop
  */
 public record InputProgress(long processedMillis, long lagMillis) {
   /** The progress of no loop, which delays nothing. */

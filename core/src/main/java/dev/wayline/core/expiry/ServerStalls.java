@@ -13,7 +13,9 @@ public final class ServerStalls {
   private static final long MAX_LEAD_MILLIS = 1000;
   private static final long MIN_CHECK_INTERVAL_MILLIS = 100;
 
-  /** A check skips a peer with a heartbeat in flight. After this time, the periodic ones suffice. */
+  /**
+   * A check skips a peer with a heartbeat in flight. After this time, the periodic ones suffice.
+   */
   private static final long CHECK_RETRY_MILLIS = 200;
 
   private GracePeriods gracePeriods = GracePeriods.EMPTY;
@@ -69,7 +71,8 @@ public final class ServerStalls {
   synchronized void requestPeerCheck(long timeMillis, long nowMillis) {
     if (checkPeers != null
         && timeMillis <= nowMillis
-        && peerCheckMillis < Math.min(timeMillis + CHECK_RETRY_MILLIS, nowMillis - MIN_CHECK_INTERVAL_MILLIS)) {
+        && peerCheckMillis
+            < Math.min(timeMillis + CHECK_RETRY_MILLIS, nowMillis - MIN_CHECK_INTERVAL_MILLIS)) {
       peerCheckMillis = nowMillis;
       checkPeers.run();
     }

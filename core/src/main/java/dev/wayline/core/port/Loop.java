@@ -30,6 +30,14 @@ public interface Loop {
     return 0;
   }
 
+  /**
+   * Returns for how long the host has deferred the oldest input that it has not read yet, such as a
+   * new connection's TLS handshake.
+   */
+  default long getInputDelayMillis() {
+    return 0;
+  }
+
   /** Returns a generator whose values do not repeat in any other loop or process. */
   RandomGenerator getRandom();
 }

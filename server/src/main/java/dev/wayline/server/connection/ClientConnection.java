@@ -30,7 +30,7 @@ public final class ClientConnection {
 
   private final ConnectionManager manager;
   private final Channel channel;
-  private final long openedMillis;
+  final long openedMillis;
   private final long retirementMillis;
   private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
   private final List<Runnable> inputDiscarders = new ArrayList<>(3);

@@ -128,6 +128,13 @@ public final class ConnectionManager {
     startHandshakes();
   }
 
+  /** Returns for how long the oldest queued handshake has waited. */
+  public long getHandshakeDelayMillis() {
+    return pendingHandshakes.isEmpty()
+        ? 0
+        : loop.getMonotonicMillis() - pendingHandshakes.firstEntry().getKey().openedMillis;
+  }
+
   long getMonotonicMillis() {
     return loop.getMonotonicMillis();
   }

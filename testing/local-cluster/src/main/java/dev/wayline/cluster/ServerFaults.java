@@ -85,6 +85,11 @@ final class ServerFaults implements ServerHooks {
     }
 
     @Override
+    public long getInputDelayMillis() {
+      return delegate.getInputDelayMillis();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
       return delegate.getRandom();
     }

@@ -32,6 +32,7 @@ final class VirtualLoop implements Loop {
   private double busyUntilMicros;
   private double totalCpuMicros;
   private boolean defersTimers;
+  private long inputDelayMillis;
 
   VirtualLoop(VirtualScheduler scheduler, ServerProcess process, int index) {
     this.scheduler = scheduler;
@@ -139,6 +140,15 @@ final class VirtualLoop implements Loop {
         ? 0
         : (long) (loops.stream().mapToDouble(loop -> loop.totalCpuMicros).sum() / 1000)
             / (loops.size() - 1);
+  }
+
+  void setInputDelayMillis(long inputDelayMillis) {
+    this.inputDelayMillis = inputDelayMillis;
+  }
+
+  @Override
+  public long getInputDelayMillis() {
+    return inputDelayMillis;
   }
 
   @Override

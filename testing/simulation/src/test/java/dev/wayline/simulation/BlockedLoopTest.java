@@ -66,6 +66,20 @@ final class BlockedLoopTest {
     verifyRenewalsEndWithin(3_000);
   }
 
+  /** The loop runs its tasks at once, while the holders' new connections wait for their turn. */
+  @Test
+  void holderCanRenewAfterABacklogOfHandshakes() {
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    acquireKeys();
+    VirtualLoop loop = script.cluster.getProcess(addresses.getFirst()).getLoops().getFirst();
+
+    loop.setInputDelayMillis(1_500);
+    script.scheduler.runForMillis(15_000);
+    loop.setInputDelayMillis(0);
+
+    verifyRenewalsEndWithin(3_000);
+  }
+
   /** The second delay lets the other servers see that the loops will not resume. */
   @ParameterizedTest
   @ValueSource(ints = {10_000, 70_000})

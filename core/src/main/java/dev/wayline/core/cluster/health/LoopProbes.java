@@ -32,7 +32,10 @@ public final class LoopProbes {
     for (Probe probe : probes) {
       long lagMillis = probe.getLagMillis(nowMillis);
       if (!probe.isQueued || lagMillis < 2 * ExpiryRule.MAX_INPUT_DELAY_MILLIS) {
-        progress = progress.combineWith(new InputProgress(probe.processedMillis, lagMillis));
+        progress =
+            progress.combineWith(
+                new InputProgress(
+                    probe.processedMillis, Math.max(lagMillis, probe.inputDelayMillis)));
       }
     }
     return progress;
@@ -67,6 +70,7 @@ public final class LoopProbes {
     private long dueMillis;
     private volatile boolean isQueued;
     private volatile long sampledLagMillis;
+    private volatile long inputDelayMillis;
     private volatile long processedMillis = controlLoop.getMonotonicMillis();
 
     Probe(Loop loop) {
@@ -90,6 +94,7 @@ public final class LoopProbes {
             loop.schedule(
                 0,
                 () -> {
+                  inputDelayMillis = loop.getInputDelayMillis();
                   processedMillis = startMillis;
                   onProcessed.run();
                 });
