@@ -123,9 +123,12 @@ public final class ReferenceCheck {
     try {
       // A stale version references objects that were rightly deleted.
       ByteString body = store.confirmObject(name, RootCodec.EMPTY_ROOT);
-      StoredRoot root =
+      StoredRoot stored =
           StoredRoot.decodeRoot(
               BackupPart.Root.newBuilder().setName(name).setBody(body).build(), store);
+      StoredRoot root =
+          new StoredRoot(
+              stored.id(), StoredLog.replayLog(store, stored.id(), stored.version()), store);
       List<String> structureNames =
           ObjectInspector.listStructure(root.version()).stream()
               .filter(Payload::hasObject)

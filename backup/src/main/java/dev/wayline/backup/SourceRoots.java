@@ -4,20 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.core.clock.ProcessClocks;
-import dev.wayline.core.commitlog.LogCodec;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
-import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.ClockReadings;
 import dev.wayline.core.proto.KeyState;
-import dev.wayline.core.proto.LogEntry;
-import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.table.RootCodec;
-import dev.wayline.core.table.RootReplay;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +61,8 @@ final class SourceRoots {
       reportDamagedValues(BackupPart.Root.newBuilder().setName(name).setBody(body).build());
     }
     if (version.hasLogPosition()) {
-      version = replayLog(name, version);
+      version =
+          StoredLog.replayLog(store, requireNonNull(ObjectNames.parseRootName(name)), version);
       body = RootCodec.encodeRoot(version.toBuilder());
     }
     long elapsedMillis =
@@ -80,25 +76,6 @@ final class SourceRoots {
                   .clearProcessClockMs());
     }
     return BackupPart.Root.newBuilder().setName(name).setBody(body).build();
-  }
-
-  /** As a server does, it ends the log with a fence, since a 404 would not prove the end. */
-  private RootVersion replayLog(String name, RootVersion checkpoint) {
-    RootReplay replay = new RootReplay(requireNonNull(ObjectNames.parseRootName(name)), checkpoint);
-    LogPosition position = checkpoint.getLogPosition();
-    for (long index = position.getIndex(); ; index++) {
-      LogEntry entry = readOrFence(ObjectNames.getLogEntryName(position.getLogId(), index));
-      if (LogCodec.isFence(entry)) {
-        return replay.buildVersion();
-      }
-      replay.applyEntry(entry);
-    }
-  }
-
-  private LogEntry readOrFence(String name) {
-    Found found = store.findObject(name);
-    ByteString body = found != null ? found.body() : store.createObject(name, LogCodec.FENCE);
-    return BlockingStore.decodeObject(name, body, Envelope.Kind.LOG_ENTRY, LogEntry.parser());
   }
 
   private void reportDamagedValues(BackupPart.Root salvaged) {

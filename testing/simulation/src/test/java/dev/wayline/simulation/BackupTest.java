@@ -9,11 +9,13 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.PutStateRequest;
+import dev.wayline.backup.ReferenceCheck;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.CommitLogMode;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootVersion;
 import java.util.List;
@@ -72,6 +74,20 @@ final class BackupTest {
     run.restored.writeFilter = _ -> true;
     assertThatThrownBy(() -> run.restore(shardCount + 1)).hasMessageContaining("other options");
     run.auditBucket(run.restore(shardCount));
+  }
+
+  /** A checkpoint can reference objects that a later version in its log has released. */
+  @Test
+  void recoveryFindsNoLostObjectBehindACheckpoint() {
+    IntStream.rangeClosed(1, SEED_COUNT)
+        .parallel()
+        .filter(seed -> Scenario.draw(new RandomSource(seed)).layout() == Layout.PACKED)
+        .forEach(
+            seed -> {
+              Run run = new Run(seed);
+              new ReferenceCheck(run.bucket.toFutureStore(), run.getFormat()).checkRoots();
+              assertThat(run.bucket.objects.values()).doesNotContain(Envelope.PLACEHOLDER);
+            });
   }
 
   @Test
