@@ -59,6 +59,7 @@ final class Dispatcher {
       TimeUnit.MILLISECONDS.toNanos(ThreadLocalRandom.current().nextInt(2_000, 4_000));
   private long lastCallId;
   private long coldUntilNanos = System.nanoTime();
+  private int lastUsedIndex;
   private int candidateCount;
   private int ticksUntilCandidate;
   private int peakOpenCallCount;
@@ -268,9 +269,7 @@ final class Dispatcher {
   private void runTick() {
     long nowNanos = System.nanoTime();
     connections.forEach(connection -> connection.checkTimeouts(nowNanos));
-    for (int index = 1; index < endpoints.size(); index++) {
-      endpoints.get(index).disconnectIfIdle(nowNanos);
-    }
+    closeIdleConnections(nowNanos);
     enqueueWindows.refuseOverdueCalls(nowNanos);
     searchForServer(nowNanos);
     compareLinks();
@@ -281,6 +280,25 @@ final class Dispatcher {
       ticksUntilMaintenance = drawMaintenanceTicks();
     }
     dispatchWaiting();
+  }
+
+  /** A client that needs no standby closes its substitute once it has returned. */
+  private void closeIdleConnections(long nowNanos) {
+    int usedIndex = 0;
+    while (usedIndex < endpoints.size() && !endpoints.get(usedIndex).isInUse(nowNanos)) {
+      usedIndex++;
+    }
+    if (usedIndex < lastUsedIndex
+        && peakOpenCallCount < MIN_OPEN_CALLS_FOR_STANDBY
+        && !router.isActive()) {
+      endpoints.get(lastUsedIndex).skipIdleTimeout(nowNanos);
+    }
+    if (usedIndex < endpoints.size()) {
+      lastUsedIndex = usedIndex;
+    }
+    for (int index = 1; index < endpoints.size(); index++) {
+      endpoints.get(index).disconnectIfIdle(nowNanos);
+    }
   }
 
   /**

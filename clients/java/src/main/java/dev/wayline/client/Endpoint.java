@@ -27,7 +27,7 @@ final class Endpoint {
   private static final long MAX_RECONNECT_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** Keeps background reconnections out of a failover, and spreads them at the server's return. */
-  private static final long MAX_RECONNECTION_DEFERRAL_NANOS = SECONDS.toNanos(8);
+  private static final long MAX_RECONNECTION_DEFERRAL_NANOS = SECONDS.toNanos(10);
 
   private static final int FAILURES_BEFORE_EJECTION = 3;
   private static final int FAILURES_BEFORE_SUSPICION = 2;
@@ -208,7 +208,12 @@ final class Endpoint {
     long nowNanos = System.nanoTime();
     // Clients return gradually, because a restarted server's code is not compiled yet. Without a
     // warm server to stay on, the delay would only turn direct calls into forwards.
-    if (disconnectionCount > 0 && !dispatcher.isClusterCold(nowNanos)) {
+    // A deferred reconnection is spread already, unless a frozen server has held it. Waiting with
+    // two connections would use up the servers' limits, which the next failover needs.
+    boolean isSpread =
+        ready.openedNanos - deferredUntilNanos >= 0
+            && nowNanos - ready.openedNanos < MAX_RECONNECT_DELAY_NANOS;
+    if (disconnectionCount > 0 && !isSpread && !dispatcher.isClusterCold(nowNanos)) {
       returnAtNanos = nowNanos + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS);
     }
     disconnectionCount = 0;
@@ -250,6 +255,16 @@ final class Endpoint {
     } else if (++consecutiveFailureCount >= FAILURES_BEFORE_EJECTION) {
       ejectedUntilNanos = System.nanoTime() + applyJitter(EJECTION_NANOS);
     }
+  }
+
+  /** Returns whether the server is connected, and has given no reason to leave it. */
+  boolean isInUse(long nowNanos) {
+    return getHealthyConnection(nowNanos) != null && !isSuspect();
+  }
+
+  /** Makes {@link #disconnectIfIdle} close the connection at once, unless it is acquired again. */
+  void skipIdleTimeout(long nowNanos) {
+    lastUsedNanos = nowNanos - IDLE_TIMEOUT_NANOS;
   }
 
   void disconnectIfIdle(long nowNanos) {

@@ -41,6 +41,10 @@ final class OwnerRouter {
     remainingActiveTicks = minOpenCallCount == 0 ? ACTIVE_TICKS : 0;
   }
 
+  boolean isActive() {
+    return remainingActiveTicks > 0;
+  }
+
   /** Returns the connection to the owner of {@code request}, or else {@code fallback}. */
   Connection selectConnection(Request request, Connection fallback, long nowNanos) {
     if (remainingActiveTicks == 0) {

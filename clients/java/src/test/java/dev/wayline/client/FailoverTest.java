@@ -44,6 +44,25 @@ final class FailoverTest extends ClientTestBase {
     sendUntilPreferredServerAnswers(client);
   }
 
+  /** The idle timeout alone would keep both for 20 calls. */
+  @Test
+  void returningClientKeepsOnlyOneConnection() throws Exception {
+    server.killServer();
+    ExchangeClient client = createFailoverClient().getExchangeClient();
+    client.send(createAcquireRequest(0)).get();
+    server = new FakeServer(server.getPort());
+    server.setHandler(ACQUIRE, request -> createGrant(1_000));
+    int overlapCount = 0;
+
+    while (!standby.streams.isEmpty()) {
+      Thread.sleep(500);
+      client.send(createAcquireRequest(0)).get();
+      overlapCount += server.streams.size();
+    }
+
+    assertThat(overlapCount).as("calls with two connections").isLessThan(16);
+  }
+
   @Test
   void longPollMovesFromFrozenServerBeforeItsWaitEnds() throws Exception {
     Future<Reply> reply =
