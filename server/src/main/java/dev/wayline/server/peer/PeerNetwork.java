@@ -35,7 +35,15 @@ public final class PeerNetwork {
   public PeerNetwork(EventLoop controlLoop, SecurityConfig security) {
     this.controlLoop = controlLoop;
     this.security = security;
-    this.nextTick = new TickExecutor(controlLoop, this::getTickMicros);
+    Executor ticked = new TickExecutor(controlLoop, this::getTickMicros);
+    this.nextTick =
+        task -> {
+          if (dev.wayline.api.Experiments.get('C') == 2 && !controlLoop.inEventLoop()) {
+            controlLoop.execute(task);
+          } else {
+            ticked.execute(task);
+          }
+        };
     this.client = new PeerClient(controlLoop, security);
   }
 
@@ -52,6 +60,9 @@ public final class PeerNetwork {
   }
 
   private long getTickMicros() {
+    if (dev.wayline.api.Experiments.get('K') > 0) {
+      return dev.wayline.api.Experiments.get('K');
+    }
     return Math.min(storeLatencyMicros.getAsLong() / TICKS_PER_STORE_WRITE, MAX_TICK_MICROS);
   }
 
