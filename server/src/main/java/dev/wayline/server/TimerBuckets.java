@@ -21,8 +21,6 @@ final class TimerBuckets {
   private final LongSupplier monotonicMillis;
   private final LongObjectMap<Timer> buckets = new LongObjectHashMap<>();
 
-  private long originMillis;
-
   /** A node of a circular list. A bucket's head has no task. */
   private static final class Timer implements Cancellable {
     @Nullable Runnable task;
@@ -48,15 +46,6 @@ final class TimerBuckets {
     long nowMillis = monotonicMillis.getAsLong();
     long granularity = Math.clamp(Long.highestOneBit(delayMillis >> 8), 1, MAX_GRANULARITY_MILLIS);
     long deadlineMillis = Math.ceilDiv(nowMillis + delayMillis, granularity) * granularity;
-    long tick = dev.wayline.api.Experiments.get('T') * 1000;
-    if (tick > 0 && dev.wayline.api.Experiments.get('R') == 1 && delayMillis >= 10) {
-      long offset = System.nanoTime() / 1000000 - nowMillis;
-      if (originMillis == 0) {
-        originMillis = offset;
-      }
-      deadlineMillis =
-          Math.ceilDiv(deadlineMillis + originMillis, tick / 1000000) * (tick / 1000000) - originMillis;
-    }
     // The map probes linearly, and deadlines are consecutive or multiples of a power of two.
     long key = deadlineMillis * 0x9e3779b97f4a7c15L;
     Timer head = buckets.get(key);

@@ -31,7 +31,7 @@ final class UploadChecksums {
 
   void addHeaders(ByteString body, List<Header> headers) {
     headers.add(createCrc32cHeader(body));
-    if (needsMd5 || dev.wayline.api.Experiments.get('M') > 0) {
+    if (needsMd5) {
       headers.add(createMd5Header(body));
     }
   }

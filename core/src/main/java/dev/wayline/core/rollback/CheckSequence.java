@@ -46,7 +46,7 @@ final class CheckSequence {
   private long readStartMillis;
   private int readCount;
 
-  private record Waiter(long checkNumber, Loop loop, Object identity) {}
+  private record Waiter(long checkNumber, Loop loop) {}
 
   /** {@code startWriteCheck} does nothing while such a check runs. */
   CheckSequence(
@@ -74,7 +74,7 @@ final class CheckSequence {
 
   /** Must be called on {@code loop}, which later runs {@code task}. */
   void awaitCheck(long checkNumber, Loop loop, Runnable task) {
-    Waiter waiter = new Waiter(checkNumber, loop, dev.wayline.api.Experiments.get('B') > 0 ? task : loop);
+    Waiter waiter = new Waiter(checkNumber, loop);
     List<Runnable> tasks = tasksByWaiter.computeIfAbsent(waiter, _ -> new ArrayList<>());
     tasks.add(task);
     if (tasks.size() == 1) {
@@ -122,7 +122,7 @@ final class CheckSequence {
       startWriteCheck.run();
     }
     if (checkNumber > startedReadNumber && readCount < MAX_READ_COUNT) {
-      long delayMillis = readStartMillis + (dev.wayline.api.Experiments.get('I') > 0 ? dev.wayline.api.Experiments.get('I') : READ_INTERVAL_MILLIS) - mainLoop.getMonotonicMillis();
+      long delayMillis = readStartMillis + READ_INTERVAL_MILLIS - mainLoop.getMonotonicMillis();
       if (readCount == 0 || delayMillis <= 0) {
         startRead();
       } else {

@@ -35,15 +35,7 @@ public final class PeerNetwork {
   public PeerNetwork(EventLoop controlLoop, SecurityConfig security) {
     this.controlLoop = controlLoop;
     this.security = security;
-    Executor ticked = new TickExecutor(controlLoop, this::getTickMicros);
-    this.nextTick =
-        task -> {
-          if (dev.wayline.api.Experiments.get('C') == 2 && !controlLoop.inEventLoop()) {
-            controlLoop.execute(task);
-          } else {
-            ticked.execute(task);
-          }
-        };
+    this.nextTick = new TickExecutor(controlLoop, this::getTickMicros);
     this.client = new PeerClient(controlLoop, security);
   }
 
@@ -60,9 +52,6 @@ public final class PeerNetwork {
   }
 
   private long getTickMicros() {
-    if (dev.wayline.api.Experiments.get('K') > 0) {
-      return dev.wayline.api.Experiments.get('K');
-    }
     return Math.min(storeLatencyMicros.getAsLong() / TICKS_PER_STORE_WRITE, MAX_TICK_MICROS);
   }
 
