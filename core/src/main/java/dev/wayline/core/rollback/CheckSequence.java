@@ -1,13 +1,9 @@
 package dev.wayline.core.rollback;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -31,10 +27,6 @@ final class CheckSequence {
   private final Consumer<Consumer<RollbackMarker.Verdict>> readChecker;
   private final Runnable startWriteCheck;
   private final AtomicLong requestedNumber = new AtomicLong();
-
-  /** Each list belongs to its waiter's loop, so its tasks share one hop each way. */
-  private final Map<Waiter, List<Runnable>> tasksByWaiter = new ConcurrentHashMap<>();
-
   private volatile long startedNumber;
   private volatile long passedNumber;
 
@@ -46,7 +38,7 @@ final class CheckSequence {
   private long readStartMillis;
   private int readCount;
 
-  private record Waiter(long checkNumber, Loop loop) {}
+  private record Waiter(long checkNumber, Loop loop, Runnable task) {}
 
   /** {@code startWriteCheck} does nothing while such a check runs. */
   CheckSequence(
@@ -72,14 +64,8 @@ final class CheckSequence {
     return checkNumber <= passedNumber;
   }
 
-  /** Must be called on {@code loop}, which later runs {@code task}. */
   void awaitCheck(long checkNumber, Loop loop, Runnable task) {
-    Waiter waiter = new Waiter(checkNumber, loop);
-    List<Runnable> tasks = tasksByWaiter.computeIfAbsent(waiter, _ -> new ArrayList<>());
-    tasks.add(task);
-    if (tasks.size() == 1) {
-      mainLoop.execute(() -> releaseOrAddWaiter(waiter));
-    }
+    mainLoop.execute(() -> releaseOrAddWaiter(new Waiter(checkNumber, loop, task)));
   }
 
   /** Returns the number of a check that is about to send its first request. */
@@ -106,7 +92,7 @@ final class CheckSequence {
 
   private void releaseOrAddWaiter(Waiter waiter) {
     if (hasPassed(waiter.checkNumber)) {
-      waiter.loop.execute(() -> requireNonNull(tasksByWaiter.remove(waiter)).forEach(Runnable::run));
+      waiter.loop.execute(waiter.task);
     } else {
       waiters.add(waiter);
     }
