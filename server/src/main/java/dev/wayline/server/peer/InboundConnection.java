@@ -144,7 +144,8 @@ public final class InboundConnection extends FramedConnection implements DrainLi
               call.handle =
                   call.gateway.callFromPeer(
                       request,
-                      response -> network.nextTick.execute(() -> sendResponse(callId, response)));
+                      response ->
+                          network.controlLoop.execute(() -> sendResponse(callId, response)));
             });
   }
 
