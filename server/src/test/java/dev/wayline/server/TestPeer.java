@@ -29,6 +29,7 @@ final class TestPeer implements AutoCloseable {
 
   TestPeer(SecurityConfig security) {
     PeerNetwork network = new PeerNetwork(controlGroup.next(), security);
+    network.followStoreLatency(() -> 20_000);
     client = network.createTransport(group.next());
   }
 

@@ -144,8 +144,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
               call.handle =
                   call.gateway.callFromPeer(
                       request,
-                      response ->
-                          network.controlLoop.execute(() -> sendResponse(callId, response)));
+                      response -> network.nextTick.execute(() -> sendResponse(callId, response)));
             });
   }
 

@@ -7,34 +7,52 @@ import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * A server's connections to and from its peers. All loops share them, and they live on the control
- * loop, so that a busy loop delays neither heartbeats nor another loop's calls. See
- * journal/decisions/peer-links.md.
+ * loop, so that a busy loop delays neither heartbeats nor another loop's calls.
+ *
+ * <p>Every call waits for the store anyway, so the frames of a twentieth of the store's latency
+ * share a packet and a wake-up. See journal/decisions/peer-links.md.
  */
 public final class PeerNetwork {
+  private static final int TICKS_PER_STORE_WRITE = 20;
+  private static final long MAX_TICK_MICROS = 5000;
+
   final EventLoop controlLoop;
   final SecurityConfig security;
+  final Executor nextTick;
 
   /** The size of the peers' calls that wait for a loop. */
   final AtomicLong queuedBytes = new AtomicLong();
 
   private final PeerClient client;
+  private volatile LongSupplier storeLatencyMicros = () -> 0;
 
   public PeerNetwork(EventLoop controlLoop, SecurityConfig security) {
     this.controlLoop = controlLoop;
     this.security = security;
+    this.nextTick = new TickExecutor(controlLoop, this::getTickMicros);
     this.client = new PeerClient(controlLoop, security);
+  }
+
+  public void followStoreLatency(LongSupplier latencyMicros) {
+    storeLatencyMicros = latencyMicros;
   }
 
   public PeerTransport createTransport(EventLoop callerLoop) {
     return (address, request, callback) -> {
       LoopCall call = new LoopCall(callerLoop, callback);
-      controlLoop.execute(() -> call.sendRequest(address, request));
+      nextTick.execute(() -> call.sendRequest(address, request));
       return call;
     };
+  }
+
+  private long getTickMicros() {
+    return Math.min(storeLatencyMicros.getAsLong() / TICKS_PER_STORE_WRITE, MAX_TICK_MICROS);
   }
 
   /** Takes a call from its caller's loop to the control loop, and its result back. */
@@ -71,7 +89,7 @@ public final class PeerNetwork {
     public void cancel() {
       if (!isFinished) {
         isFinished = true;
-        controlLoop.execute(() -> sentCall.cancel());
+        nextTick.execute(() -> sentCall.cancel());
       }
     }
 
