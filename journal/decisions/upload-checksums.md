@@ -26,4 +26,4 @@ The test runs after the probe's verdict, so it delays no start. Until then, and 
 
 Ceph was not run again. The result holds for the life of a process, so another product behind the same endpoint needs a restart of the servers.
 
-The gain is taken from profiles. It was not timed by itself, because identical settings differed by up to 10% on the shared machine.
+The gain is taken from profiles. One diagnostic run of `objects` on a loaded machine switched the MD5 on and off every few seconds. It gave 1,226 µs a cycle with it and 1,195 without, which is within that run's noise.

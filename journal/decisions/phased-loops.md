@@ -1,0 +1,79 @@
+# Loops that read their input at a common tick
+
+- Date: 2027-01-10
+- Summary: A tick of 6 ms saved a tenth of the CPU time and added 7 ms to a task's wait. It was reverted, because the latency targets have no slack.
+
+A busy loop polls once a millisecond and finds one or two events, so its code runs with cold caches. An earlier trial saved 15% with polls 10 ms apart, and added 40 ms to the median wait,
+because every hop between loops waited too.
+
+## The design
+
+All loops of a process read their sockets at the same instants, a tenth of a store write apart. A loop then runs its tasks, and only afterwards wakes the loops for which it has queued some.
+So a call waits once in each server, however many loops it passes. Tasks and short timers never wait, so the tick does not look like lag. Frames to peers leave at the end of a phase.
+An idle server has no tick, a fast store keeps the present 1 ms, and so does a loop with a transfer that waits for its socket.
+
+## Measurements
+
+The commit "Try ticks and wake-up rules behind run-time settings" changes its settings in random order every 4 or 5 s of one run. Each table is one run, with single enqueue calls and TLS.
+CPU is in µs a cycle, of the whole servers or of their loop threads. The latencies are medians of each second's percentiles, in ms, from 8 to 21 seconds a row.
+
+**A quiet machine,** `packed`, three servers of 4 cores, 4,000 cycles/s and 15,000 connections:
+
+| Setting | Servers | Loop threads, in each period | Wait p50 / p99 | Context switches/s |
+|---|--:|---|---|--:|
+| Unchanged | 1,125 | 1,109, 1,053, 1,120, 987 | 108 / 270 | 13,000 |
+| 3 ms | 1,102 | 1,110, 979, 1,017, 994, 1,040 | 110 / 284 | 13,800 |
+| 6 ms, but not on the control loop | 1,052 | 974, 1,037, 918, 968 | 114 / 285 | 10,400 |
+| **6 ms** | 1,020 | 914, 1,005, 956, 960 | 115 / 276 | 9,000 |
+| 6 ms, and the control loop wakes no other | 1,009 | 929, 917, 988, 916, 885 | 116 / 276 | 7,500 |
+| 12 ms | 943 | 907, 920, 848 | 126 / 300 | 5,500 |
+
+Two runs at the full 8,000 cycles/s, one for each layout, timed out without output. Their servers had no ahead-of-time cache and their host was contended, but the cause is not known.
+
+**A machine with a load average of 150 to 250,** two servers of 2 cores, 2,000 cycles/s. These figures are only diagnostic: eight identical settings gave 1,014 to 1,132 µs, from 3 to 7 seconds each.
+
+| Setting | `packed`: servers | Wait p50 | `objects`: servers | Wait p50 |
+|---|--:|--:|--:|--:|
+| Unchanged | 978 | 123 | 1,338 | 267 |
+| 6 ms, and tasks wait too | 994 | 137 | 1,407 | 346 |
+| 6 ms, with a poll at every wake-up | 1,018 | 129 | 1,360 | 266 |
+| **6 ms** | 956 | 133 | 1,323 | 306 |
+| 12 ms | 920 | 142 | 1,227 | 332 |
+| 20 ms, and tasks wait too | | | 1,296 | 307 |
+
+Where the cores never idle, the gain nearly vanishes. So it may come from fewer wake-ups of an idle core, and not from warm caches as we had guessed. It would then not raise the highest rate.
+
+## The decision
+
+No setting saved time without adding a wait. We had hoped that input is free to wait while its root's commit is in flight, but the store's responses wait for the tick too, which lengthens every commit.
+Single calls have a median cycle of 221 to 225 ms in `packed` and 298 to 311 in `objects`, against targets of 220 and 300. So the tick is not in the product.
+
+The commit "Let busy loops read their input at a common tick" has the design without the trial's settings. It has unit tests, but has not run under load.
+In the trial, timers waited for the tick too. On the control loop that was a mistake, since the trial gave Netty the wrong clock. This commit keeps timers of up to 20 ms exact, so it may gain less.
+It is worth measuring once [commits are faster](commit-log.md) and leave about 15 ms of a cycle to spend.
+Not built: a second epoll set, so that the store's responses wake a loop and only clients wait.
+
+## The other transport costs of `objects`
+
+One profile of the small cluster, with batches of 250 tasks, before [the MD5 was removed](upload-checksums.md):
+
+| Cost | Share |
+|---|--:|
+| `send`, to all peers, clients and the store. On loopback it includes the receiver's TCP | 13% |
+| TLS | 10% |
+| The control loop, of which 2.5 points are `epoll` | 9% |
+| The garbage collector | 5% |
+| MD5 | 4.5% |
+| `recv`; Netty's allocator; TLS handshakes | 3%; 2.5%; 2% |
+| SigV4; parsing the store's HTTP | 1.6%; 1.3% |
+| Waking the control loop for each request that waits for a rollback check | 1.5% |
+
+Two changes were tried in one diagnostic run:
+
+| Change | Result |
+|---|---|
+| "Share one hop between the requests that wait for a rollback check" | Context switches fell from 7,300 to 3,800 a second, and the control loop from 129 to 107 µs. The servers' total did not change (1,183 and 1,195). Reverted |
+| Rollback checks 10 ms apart instead of 25 | No change in the median wait (230 and 234 ms) |
+
+The first also changed the simulation's random draws, and `IsolatedServerTest.deadHoldersLeaseExpiresOnTimeWhileReadsLag` then failed in `packed`, with 6,087 ms against a bound of 6,000.
+Of 40 seeds, 13 exceeded that bound with the change and 10 without it, so the test passes by its seed.
