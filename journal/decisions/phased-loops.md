@@ -14,7 +14,7 @@ An idle server has no tick, a fast store keeps the present 1 ms, and so does a l
 
 ## Measurements
 
-The commit "Try ticks and wake-up rules behind run-time settings" changes its settings in random order every 4 or 5 s of one run. Each table is one run, with single enqueue calls and TLS.
+Commit f247a64c, "Try ticks and wake-up rules behind run-time settings", changes its settings in random order every 4 or 5 s of one run. Each table is one run, with single enqueue calls and TLS.
 CPU is in µs a cycle, of the whole servers or of their loop threads. The latencies are medians of each second's percentiles, in ms, from 8 to 21 seconds a row.
 
 **A quiet machine,** `packed`, three servers of 4 cores, 4,000 cycles/s and 15,000 connections:
@@ -48,7 +48,7 @@ Where the cores never idle, the gain nearly vanishes. So it may come from fewer 
 No setting saved time without adding a wait. We had hoped that input is free to wait while its root's commit is in flight, but the store's responses wait for the tick too, which lengthens every commit.
 Single calls have a median cycle of 221 to 225 ms in `packed` and 298 to 311 in `objects`, against targets of 220 and 300. So the tick is not in the product.
 
-The commit "Let busy loops read their input at a common tick" has the design without the trial's settings. It has unit tests, but has not run under load.
+Commit a72bdb5d, "Let busy loops read their input at a common tick", has the design without the trial's settings. It has unit tests, but has not run under load.
 In the trial, timers waited for the tick too. On the control loop that was a mistake, since the trial gave Netty the wrong clock. This commit keeps timers of up to 20 ms exact, so it may gain less.
 It is worth measuring once [commits are faster](commit-log.md) and leave about 15 ms of a cycle to spend.
 Not built: a second epoll set, so that the store's responses wake a loop and only clients wait.
@@ -72,7 +72,7 @@ Two changes were tried in one diagnostic run:
 
 | Change | Result |
 |---|---|
-| "Share one hop between the requests that wait for a rollback check" | Context switches fell from 7,300 to 3,800 a second, and the control loop from 129 to 107 µs. The servers' total did not change (1,183 and 1,195). Reverted |
+| ec6e4bd7, "Share one hop between the requests that wait for a rollback check" | Context switches fell from 7,300 to 3,800 a second, and the control loop from 129 to 107 µs. The servers' total did not change (1,183 and 1,195). Reverted |
 | Rollback checks 10 ms apart instead of 25 | No change in the median wait (230 and 234 ms) |
 
 The first also changed the simulation's random draws, and `IsolatedServerTest.deadHoldersLeaseExpiresOnTimeWhileReadsLag` then failed in `packed`, with 6,087 ms against a bound of 6,000.
