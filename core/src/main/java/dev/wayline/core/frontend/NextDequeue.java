@@ -1,6 +1,5 @@
 package dev.wayline.core.frontend;
 
-import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
@@ -13,20 +12,18 @@ import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.relay.PartitionLocality;
 import dev.wayline.core.runtime.Outcomes;
-import dev.wayline.core.task.TaskRules;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code next} of a completion or an acknowledgement. If that call goes to the partition's own
- * root, the dequeue travels in its command and shares its commit. If it completes a task on another
- * root, its first attempt sends the dequeue at the same time, and the partition holds the dequeue
- * until the completion has reached it. Any other dequeue follows the call's success.
+ * The {@code next} of a completion or an acknowledgement. It travels in that call's command. If the
+ * call goes to the partition's own root, the dequeue shares its commit. Otherwise the key passes it
+ * on with the task's result.
  *
- * <p>A dequeue that the partition cannot tie to its call is refused with {@code NOT_FOUND}, and is
- * sent again after the call's success. One that may have taken messages without returning them
- * makes the whole call's outcome unknown, because only a retry can deliver them.
+ * <p>A dequeue that has no reply there, or was refused with {@code NOT_FOUND}, is sent by itself
+ * after the call's success. One that may have taken messages without returning them makes the whole
+ * call's outcome unknown, because only a retry can deliver them.
  */
 final class NextDequeue {
   /**
@@ -43,10 +40,8 @@ final class NextDequeue {
   private final RootId partitionRoot;
   private final Command.Dequeue.Builder dequeue;
   private final int waitMillis;
-  private boolean isOpen;
 
   private @Nullable Reply reply;
-  private Runnable replyListener = Runnables.doNothing();
 
   NextDequeue(
       ClientRequest clientRequest,
@@ -68,26 +63,19 @@ final class NextDequeue {
 
   /** Sends the call's only command, which is prepared, and if possible the dequeue with it. */
   void sendCall(Command.Builder command, Consumer<Reply> onReply) {
-    if (!receipt.getSkipsNext() && RootId.fromRef(command.getRoot()).equals(partitionRoot)) {
-      Command next = createCommand(dequeue.setAfterRequest(command.getRequest()));
-      dequeue.clearAfterRequest();
-      clientRequest.sendPrepared(
-          command.setNext(next).build(),
-          callReply -> {
-            reply = callReply.hasNext() ? callReply.getNext() : null;
-            onReply.accept(callReply);
-          });
-      return;
+    if (!receipt.getSkipsNext()) {
+      Command.Builder next = createCommand();
+      if (RootId.fromRef(command.getRoot()).equals(partitionRoot)) {
+        next.getDequeueBuilder().setAfterRequest(command.getRequest());
+      }
+      command.setNext(next);
     }
-    clientRequest.sendPrepared(command.build(), onReply);
-    if (!receipt.getSkipsNext() && clientRequest.isFirstAttempt()) {
-      Command.ConcurrentCompletion.Builder completion =
-          Command.ConcurrentCompletion.newBuilder()
-              .setSequence(receipt.getSequence())
-              .setAttempt(receipt.getAttempt())
-              .setRequestHash(TaskRules.hashRequest(command.getRequest()));
-      sendDequeue(dequeue.clone().setConcurrentCompletion(completion));
-    }
+    clientRequest.sendPrepared(
+        command.build(),
+        callReply -> {
+          reply = callReply.hasNext() ? callReply.getNext() : null;
+          onReply.accept(callReply);
+        });
   }
 
   /** Reports the messages or ends the attempt. Call it after the call has succeeded. */
@@ -97,10 +85,11 @@ final class NextDequeue {
       int hintIndex = queue.selectIndex(partitionCount, dequeue.getSelector(), "");
       onMessages.accept(DequeueResponse.newBuilder().setHintPartition(hintIndex).build());
     } else if (reply == null || isRefusedAsEarly(reply)) {
-      replyListener = () -> awaitMessages(onMessages);
-      if (!isOpen) {
-        sendDequeue(dequeue);
-      }
+      clientRequest.sendPrepared(createCommand().build(),
+          result -> {
+            reply = result;
+            awaitMessages(onMessages);
+          });
     } else if (reply.hasFailure()) {
       // Nothing is recorded, so another attempt may have taken messages, or may take them later.
       clientRequest.sendFailure(Outcomes.toUnknown(reply.getFailure()));
@@ -129,21 +118,11 @@ final class NextDequeue {
     return result.getFailure().getCode() == FailureCode.NOT_FOUND;
   }
 
-  private void sendDequeue(Command.Dequeue.Builder operation) {
-    isOpen = true;
-    clientRequest.sendPrepared(
-        createCommand(operation),
-        result -> {
-          isOpen = false;
-          reply = result;
-          replyListener.run();
-        });
-  }
 
-  private Command createCommand(Command.Dequeue.Builder operation) {
+
+  private Command.Builder createCommand() {
     return PartitionCaller.prepareStep(
-            clientRequest, queue, partition, Command.newBuilder().setDequeue(operation), 0)
-        .setWaitMs(waitMillis)
-        .build();
+            clientRequest, queue, partition, Command.newBuilder().setDequeue(dequeue), 0)
+        .setWaitMs(waitMillis);
   }
 }

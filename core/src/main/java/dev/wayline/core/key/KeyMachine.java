@@ -49,8 +49,8 @@ public final class KeyMachine {
 
   /** Is told about the leases of tasks. */
   public interface TaskLeaseListener {
-    /** {@code command} ended the lease that {@code key} had; null stands for its expiry. */
-    void onLeaseEnded(RowKey rowKey, KeyState key, @Nullable Command command);
+    /** {@code call} ended the lease that {@code key} had; null stands for its expiry. */
+    void onLeaseEnded(RowKey rowKey, KeyState key, @Nullable CallView call);
 
     /** Someone other than its holder is interested in a key. */
     void onKeyRequested(KeyRow key);
@@ -296,7 +296,7 @@ public final class KeyMachine {
                           root.getTimeFloor());
                   if (!Outcomes.isRefusal(change.outcome())) {
                     Entry next = recordIfProgress(change.entry(), key, command);
-                    replaceEntry(key, recordIfDeletion(next, command), command);
+                    replaceEntry(key, recordIfDeletion(next, command), call);
                   }
                   return change.outcome();
                 });
@@ -356,15 +356,15 @@ public final class KeyMachine {
             .build();
   }
 
-  private void replaceEntry(KeyRow key, Entry next, @Nullable Command command) {
+  private void replaceEntry(KeyRow key, Entry next, @Nullable CallView call) {
     KeyState previous = key.getState();
-    writer.putEntry(key, next, command);
+    writer.putEntry(key, next, call == null ? null : call.getCommand());
     WaiterQueue waiters = findWaiters(key.getRowKey());
     if (waiters != null && previous.hasLease()) {
       waiters.onLeaseChanged(previous.getLease());
     }
     if (previous.getLease().hasTask() && !next.getKey().hasLease()) {
-      taskLeases.onLeaseEnded(key.getRowKey(), previous, command);
+      taskLeases.onLeaseEnded(key.getRowKey(), previous, call);
     }
     if (next.getKey().getVersion() != previous.getVersion()) {
       onVersionChanged(key);

@@ -164,9 +164,9 @@ final class PartitionMachine {
       case EXTEND -> settlement.extendVisibility(call);
       case APPLY_TASK_RESULT -> {
         settlement.applyResult(command.getApplyTaskResult());
-        // The completion's `next` may be waiting for the task's successor.
+        // The completion's `next` follows, and may take the task's successor.
         scheduler.getSubqueues().sequencer.advance();
-        consumers.speculations.confirmCompletion(command.getApplyTaskResult().getRequestHash());
+
         effects.confirmReply(call, Reply.getDefaultInstance());
       }
       case VERIFY_CLAIM -> consumers.acquirer.verifyClaim(call);

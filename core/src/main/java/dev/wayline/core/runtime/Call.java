@@ -108,22 +108,46 @@ public final class Call implements CallView {
   }
 
   /**
-   * Returns a call for the command's {@code next}, the first time only. This call's reply waits for
-   * it and includes it. From now on each is applied again and rerouted by itself.
+   * Returns a call for a {@code next} on the command's own root, the first time only. This call's
+   * reply waits for it and includes it. From now on each is applied again and rerouted by itself.
    */
   public @Nullable Call takeNext() {
-    if (!command.hasNext() || isNextStarted) {
+    if (!hasUnstartedNext() || !command.getNext().getRoot().equals(command.getRoot())) {
       return null;
     }
+    Consumer<@Nullable Reply> finishNext = startNext();
+    return createCopy(loop, command.getNext(), reply -> finishNext.accept(reply));
+  }
+
+  boolean hasUnstartedNext() {
+    return command.hasNext() && !isNextStarted;
+  }
+
+  /** Sends {@code carrier} to the root of this call's {@code next}, which it includes. */
+  void sendNextWith(Command.Builder carrier, CommandSender sender, Consumer<Reply> onReply) {
+    Consumer<@Nullable Reply> finishNext = startNext();
+    int timeoutMillis = (int) (getDeadlineMillis() - arrivalMillis);
+    carrier
+        .setRoot(command.getNext().getRoot())
+        .setTimeoutMs(timeoutMillis)
+        .setNext(command.getNext().toBuilder().setTimeoutMs(timeoutMillis));
+    sender.sendCommand(
+        carrier.build(),
+        arrivalMillis,
+        /* isWaitCancelled= */ false,
+        reply -> {
+          finishNext.accept(reply.hasNext() ? reply.getNext() : null);
+          onReply.accept(reply);
+        });
+  }
+
+  private Consumer<@Nullable Reply> startNext() {
     isNextStarted = true;
     Runnable releaseReply = holdReply();
-    return createCopy(
-        loop,
-        command.getNext(),
-        reply -> {
-          nextReply = reply;
-          releaseReply.run();
-        });
+    return reply -> {
+      nextReply = reply;
+      releaseReply.run();
+    };
   }
 
   private Call createCopy(Loop otherLoop, Command otherCommand, Consumer<Reply> otherCallback) {

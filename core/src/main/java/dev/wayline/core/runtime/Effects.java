@@ -15,6 +15,7 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.table.Compactor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the rules of one root ask the runtime to do.
@@ -142,6 +143,22 @@ public final class Effects {
   /** Sends {@code command} to the owner of {@code destination}. */
   public void sendCommand(RootId destination, Command.Builder command, Consumer<Reply> callback) {
     scope.deferAction(() -> sender.sendCommand(destination, command, guardCallback(callback)));
+  }
+
+  /**
+   * As {@link #sendCommand}. If {@code cause} has a {@code next} that has not started, that must be
+   * for {@code destination}, and travels in the command. The reply to {@code cause} waits for it.
+   */
+  public void sendCommandWithNext(
+      @Nullable CallView cause,
+      RootId destination,
+      Command.Builder command,
+      Consumer<Reply> callback) {
+    if (cause != null && cause.isLive() && toCall(cause).hasUnstartedNext()) {
+      scope.deferAction(() -> toCall(cause).sendNextWith(command, sender, guardCallback(callback)));
+    } else {
+      sendCommand(destination, command, callback);
+    }
   }
 
   /** As {@link #sendCommand}, for a command that waits. Closing the root ends its wait. */

@@ -149,9 +149,9 @@ public final class TaskKeys implements KeyMachine.TaskLeaseListener {
   }
 
   @Override
-  public void onLeaseEnded(RowKey rowKey, KeyState key, @Nullable Command command) {
+  public void onLeaseEnded(RowKey rowKey, KeyState key, @Nullable CallView call) {
     verifier.forgetLease(rowKey);
-    results.addResult(rowKey, key, command);
+    results.addResult(rowKey, key, call);
   }
 
   @Override

@@ -59,7 +59,7 @@ public final class TaskResults {
   void resendAll() {
     for (Row row : root.getTable().listResident(RowKind.TASK_RESULT.toKey())) {
       pendingCount++;
-      sendResult(row.getKey(), row.getEntry().getTaskResult(), /* requestHash= */ 0, 0);
+      sendResult(row.getKey(), row.getEntry().getTaskResult(), /* cause= */ null, 0);
     }
   }
 
@@ -81,7 +81,8 @@ public final class TaskResults {
             root.getTable().listResident(prefix), row -> row.getEntry().getTaskResult());
   }
 
-  void addResult(RowKey keyRow, KeyState key, @Nullable Command command) {
+  void addResult(RowKey keyRow, KeyState key, @Nullable CallView call) {
+    Command command = call == null ? null : call.getCommand();
     boolean recordsExpiry =
         command == null && root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_5);
     Command.ApplyTaskResult taskResult =
@@ -101,11 +102,8 @@ public final class TaskResults {
                   .setTaskResult(result)
                   .setPayload(Payloads.createInline(taskResult.getFollowUps()))
                   .build());
-      long requestHash =
-          command != null && command.hasComplete()
-              ? TaskRules.hashRequest(command.getRequest())
-              : 0;
-      effects.afterCommit(() -> sendResult(rowKey, result, requestHash, 0));
+
+      effects.afterCommit(() -> sendResult(rowKey, result, call, 0));
     }
   }
 
@@ -133,7 +131,9 @@ public final class TaskResults {
         onFailure);
   }
 
-  private void sendResult(RowKey rowKey, TaskResult result, long requestHash, int failureCount) {
+  /** The first transfer of a completion takes the {@code next} of its {@code cause} along. */
+  private void sendResult(
+      RowKey rowKey, TaskResult result, @Nullable CallView cause, int failureCount) {
     Entry entry = findUnchanged(rowKey, result);
     if (entry == null) {
       return;
@@ -141,7 +141,7 @@ public final class TaskResults {
     Runnable retry =
         () ->
             effects.scheduleRetry(
-                failureCount + 4, () -> sendResult(rowKey, result, requestHash, failureCount + 1));
+                failureCount + 4, () -> sendResult(rowKey, result, null, failureCount + 1));
     Consumer<Reply> onReply =
         reply -> {
           if (reply.hasFailure()) {
@@ -150,10 +150,16 @@ public final class TaskResults {
             removeResult(rowKey, result);
           }
         };
+    // A partition of 0.4.0 may hold a `next` for this request.
+    long requestHash =
+        cause != null && result.getCompleted()
+            ? TaskRules.hashRequest(cause.getCommand().getRequest())
+            : 0;
     readResult(
         entry,
         taskResult ->
-            effects.sendCommand(
+            effects.sendCommandWithNext(
+                cause,
                 getPartitionRoot(result),
                 Command.newBuilder().setApplyTaskResult(taskResult.setRequestHash(requestHash)),
                 onReply),

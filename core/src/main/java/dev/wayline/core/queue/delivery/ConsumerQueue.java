@@ -39,7 +39,6 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
   private final DequeueResponder responder;
   public final EmptyDequeues empties;
 
-  public final SpeculativeDequeues speculations;
   private final Partition partition;
   private final RootView root;
   private final Effects effects;
@@ -70,7 +69,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     scheduler = new DeliveryScheduler(partition, keys, this);
     deliveries = scheduler.deliveries;
     priorities = new PriorityCounts(scheduler);
-    speculations = new SpeculativeDequeues(partition, deliveries);
+
     settlement = new Settlement(partition, keys, scheduler, outbox);
     acquirer = new KeyAcquirer(partition, keys, scheduler, this::onMessagesReady);
     claimer = new Claimer(partition, keys, scheduler, acquirer, settlement, this);
@@ -121,18 +120,10 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
 
   public void dequeueMessages(CallView call) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
-    if (dequeue.hasConcurrentCompletion()) {
-      speculations.awaitCompletion(call, () -> queueOrAnswerCall(call));
-    } else {
-      queueOrAnswerCall(call);
-    }
-  }
-
-  private void queueOrAnswerCall(CallView call) {
-    Command.Dequeue dequeue = call.getCommand().getDequeue();
-    if (dequeue.hasAfterRequest()
-        && !root.getDeduplicator().hasAccepted(dequeue.getAfterRequest())) {
-      DequeueResponder.refuseAsEarly(effects, call);
+    if (dequeue.hasConcurrentCompletion()
+        || (dequeue.hasAfterRequest()
+            && !root.getDeduplicator().hasAccepted(dequeue.getAfterRequest()))) {
+      responder.refuseAsEarly(call);
     } else if (!root.getDeduplicator().isNew(call)) {
       responder.replyOnce(call, Outcomes.ACCEPTED);
     } else if (!tryTransferCall(call)) {
@@ -239,7 +230,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     } else if (empties.isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
       responder.failAsUndecided(call);
     } else {
-      queueOrAnswerCall(call);
+      dequeueMessages(call);
     }
   }
 

@@ -32,7 +32,7 @@ public final class DequeueResponder {
   }
 
   /** Has the sender repeat a {@code next} once its completion or acknowledgement has succeeded. */
-  static void refuseAsEarly(Effects effects, CallView call) {
+  void refuseAsEarly(CallView call) {
     effects.sendReply(
         call,
         Outcomes.createFailureReply(FailureCode.NOT_FOUND, "The preceding request has no record"));
