@@ -24,8 +24,18 @@ final class WorkRows {
 
   /** Null means no row. */
   void replaceRow(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
-    chargeRow(key, entry, 1);
-    chargeRow(key, previous, -1);
+    if (previous == null || entry == null || !haveSameCharge(previous, entry)) {
+      chargeRow(key, entry, 1);
+      chargeRow(key, previous, -1);
+    }
+  }
+
+  /** Most changes keep the charge, whose counters all loops share. */
+  private static boolean haveSameCharge(Entry first, Entry second) {
+    return first.hasMessage() == second.hasMessage()
+        && first.getMessage().getBodyLengthsCount() == second.getMessage().getBodyLengthsCount()
+        && first.getKey().hasLease() == second.getKey().hasLease()
+        && first.getKey().getLease().equals(second.getKey().getLease());
   }
 
   void close(Iterable<ResidentRow> rows) {

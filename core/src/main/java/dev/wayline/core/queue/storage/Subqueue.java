@@ -145,6 +145,9 @@ public final class Subqueue {
 
   /** Returns the first row's entry, or null if there is none or it must be read first. */
   public @Nullable Entry peekEntry() {
+    if (messageCount == 0) {
+      return null;
+    }
     if (head.isEmpty()) {
       fillHead();
     }
