@@ -85,7 +85,8 @@ final class NextDequeue {
       int hintIndex = queue.selectIndex(partitionCount, dequeue.getSelector(), "");
       onMessages.accept(DequeueResponse.newBuilder().setHintPartition(hintIndex).build());
     } else if (reply == null || isRefusedAsEarly(reply)) {
-      clientRequest.sendPrepared(createCommand().build(),
+      clientRequest.sendPrepared(
+          createCommand().build(),
           result -> {
             reply = result;
             awaitMessages(onMessages);
@@ -117,8 +118,6 @@ final class NextDequeue {
   private static boolean isRefusedAsEarly(Reply result) {
     return result.getFailure().getCode() == FailureCode.NOT_FOUND;
   }
-
-
 
   private Command.Builder createCommand() {
     return PartitionCaller.prepareStep(

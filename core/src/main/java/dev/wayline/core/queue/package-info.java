@@ -11,7 +11,8 @@
  *   <li>{@code enqueue} and {@code admin}: new messages; listings and edits
  * </ol>
  *
- * <p>The classes named {@code *Rules} are pure; the others perform their decisions.
+ * <p>These classes change rows in place, and cause everything else through {@code Effects}. Only
+ * {@code Partitions}, {@code PartitionImporter} and {@code ItemStager} use the root itself.
  */
 @NullMarked
 package dev.wayline.core.queue;

@@ -14,13 +14,16 @@ import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.PeerRequest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The {@code next} of an acknowledgement that another server forwards to the partition's owner. */
+/**
+ * The {@code next} of an acknowledgement that is forwarded to the owner of its partition or key.
+ */
 @ParameterizedClass
 @EnumSource(Layout.class)
 final class ForwardedNextTest {
@@ -41,25 +44,30 @@ final class ForwardedNextTest {
                             config, resources.stream().map(this::observeForwards).toList())));
   }
 
-  @Test
-  void nextSharesTheForwardOfItsAcknowledgement() {
-    drainQueue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextSharesTheForwardOfItsAcknowledgement(boolean areTasks) {
+    drainQueue(areTasks);
 
     assertThat(forwardedCommands).anyMatch(Command::hasNext);
     assertThat(forwardedCommands).noneMatch(command -> command.getDequeue().getIsNext());
   }
 
-  @Test
-  void nextIsSentAgainToAnOwnerOfRelease04() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextIsSentAgainToAnOwnerOfRelease04(boolean areTasks) {
     ignoresNext = true;
 
-    drainQueue();
+    drainQueue(areTasks);
 
     assertThat(forwardedCommands).anyMatch(command -> command.getDequeue().getIsNext());
   }
 
-  private void drainQueue() {
-    script.enqueueMessages(Collections.nCopies(MESSAGE_COUNT, ""));
+  private void drainQueue(boolean areTasks) {
+    script.enqueueMessages(
+        IntStream.range(0, MESSAGE_COUNT)
+            .mapToObj(index -> areTasks ? "key" + index : "")
+            .toList());
     List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(1));
     for (int index = 0; index < MESSAGE_COUNT; index++) {
       assertThat(deliveries).as("deliveries before acknowledgement %d", index).hasSize(1);

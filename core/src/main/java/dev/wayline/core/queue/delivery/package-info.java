@@ -1,7 +1,7 @@
 /**
  * Gives messages to consumers: {@code ConsumerQueue} matches dequeues to the {@code
- * DeliveryScheduler}, {@code Claimer} acquires their keys, and {@code Settlement} ends their
- * deliveries.
+ * DeliveryScheduler}, {@code KeyAcquirer} acquires their keys, {@code Claimer} claims them, and
+ * {@code Settlement} ends their deliveries. Each is a row of the {@code DeliveryTable} meanwhile.
  *
  * <p>A delivery is committed before its reply is sent. A task that a consumer may have received
  * stays in flight until its key has confirmed how the lease ended. Imports every part of {@code
