@@ -14,7 +14,7 @@ public final class RootStalls {
   private static final long NONE = Long.MAX_VALUE;
 
   /** Lets one check suffice, although it may measure a millisecond more of lag. */
-  private static final long CHECK_MARGIN_MILLIS = 8;
+  private static final long CHECK_MARGIN_MILLIS = 6;
 
   private final ServerStalls serverStalls;
   private GracePeriods gracePeriods = GracePeriods.EMPTY;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** Reports a root's rows once their deadlines have passed and {@link RootStalls} allows it. */
 final class ExpiryTimer implements Cancellable {
-  private static final long MIN_POLL_MILLIS = 10;
+  private static final long MIN_POLL_MILLIS = 2;
   private static final long MAX_POLL_MILLIS = 200;
 
   private final Loop loop;
