@@ -2,7 +2,7 @@
 
 - Date: 2027-01-09
 
-**Open.** A model reproduced in the simulation a symptom of the [overload trial](../../measurements/overload-trial.md). No fix was tried, and the cause was not traced, so it may differ from the trial's.
+**Fixed** by [waiting for the loops' progress](../../decisions/input-progress.md); the rest of this entry describes the bug. A model reproduced in the simulation a symptom of the [overload trial](../../measurements/overload-trial.md). No fix was tried, and the cause was not traced, so it may differ from the trial's.
 
 **Test.** `CpuOverloadTest` runs three servers of one core in `packed`, with every [CPU cost](../../decisions/virtual-cpu.md) multiplied by 400 and no injected fault. Twenty holders renew leases of 5 s at a third of the TTL, each through one live server.
 Then 1,000 producers enqueue for 20 s, and retry their open calls afterwards.

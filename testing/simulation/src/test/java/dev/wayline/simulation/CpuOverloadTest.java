@@ -41,7 +41,6 @@ final class CpuOverloadTest {
     Trial trial = new Trial(seed);
 
     assertThat(trial.runLoad(/* producerCount= */ 3)).isEmpty();
-    System.out.println("FEW " + trial.expiryDelayMillis);
     assertThat(trial.expiryDelayMillis).isBetween(0L, 5_000L);
   }
 
@@ -50,9 +49,7 @@ final class CpuOverloadTest {
   void holdersKeepTheirLeasesUnderOverload(int seed) {
     Trial trial = new Trial(seed);
 
-    var fenced = trial.runLoad(/* producerCount= */ 1_000);
-    System.out.println("MANY " + seed + " " + fenced.size() + " " + trial.expiryDelayMillis);
-    assertThat(fenced).isEmpty();
+    assertThat(trial.runLoad(/* producerCount= */ 1_000)).isEmpty();
     assertThat(trial.expiryDelayMillis).isBetween(0L, MAX_EXPIRY_DELAY_MILLIS);
   }
 

@@ -58,7 +58,6 @@ final class IsolatedServerTest {
     assertThat(hasExpired).isFalse();
   }
 
-  /** The renewal's load and CAS then outlast the other owner's pause, as in a heavy overload. */
   @Test
   void holderKeepsItsLeaseWhileWritesAreSlow() {
     acquireKeyAndIsolateServer();
@@ -79,7 +78,7 @@ final class IsolatedServerTest {
     assertThat(hasExpired).isFalse();
   }
 
-  /** The isolated server then owns nothing for 5 s, which outlasts the others' grace period. */
+  /** The holder starts at the isolated server, and must move. */
   @ParameterizedTest
   @ValueSource(ints = {1_500, 3_000, 20_000})
   void holderThatRenewsThroughTheIsolatedServerKeepsItsLeaseAfterAnOutage(int outageMillis) {
@@ -130,7 +129,7 @@ final class IsolatedServerTest {
   }
 
   @Test
-  void pauseEndsNoShortLeaseWhoseRenewalItDelays() {
+  void shortLeaseSurvivesThePartition() {
     acquireKeyAndIsolateServer();
     script.scheduler.runForMillis(10_000);
 
@@ -139,10 +138,9 @@ final class IsolatedServerTest {
     assertThat(hasExpired).isFalse();
   }
 
-  /** The enqueues wait in each pause, so a grace period keeps an overdue delivery in the root. */
   @ParameterizedTest
   @ValueSource(ints = {100, 200, 500})
-  void overdueDeliverySuppressesNoPause(int delayMillis) {
+  void extendedDeliverySurvivesAmongOverdueOnes(int delayMillis) {
     script.enqueueMessage("");
     String receipt =
         script.dequeueMessages(newDequeue(QUEUE).setVisibilityMs(20_000)).getFirst().getReceipt();
@@ -279,7 +277,7 @@ final class IsolatedServerTest {
   }
 
   @Test
-  void leaseExpiresAfterTheCrashOfAServerThatReportedABlockedRenewal() {
+  void leaseExpiresAfterTheCrashOfItsHoldersServer() {
     acquireKeyAndIsolateServer();
     delayWritesOfConnectedServers(200);
     script.scheduler.runForMillis(3_200);

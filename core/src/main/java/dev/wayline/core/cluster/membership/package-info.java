@@ -1,5 +1,5 @@
 /**
- * Which servers cooperate: the member list, heartbeats and the resulting view.
+ * Which servers cooperate: the member list, heartbeats, the quorum and the resulting view.
  *
  * <p>Two processes cooperate only once they have proved that they share live storage. Imports
  * {@code placement} and {@code health}.
