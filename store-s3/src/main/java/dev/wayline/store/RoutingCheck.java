@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
+import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.Written;
@@ -16,12 +17,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,9 +99,17 @@ public final class RoutingCheck {
     }
   }
 
-  /** Writes first, because a read that finds nothing proves nothing. */
+  /**
+   * Concurrent reads usually suffice. A read that finds nothing proves nothing, so a write follows.
+   */
   private static String getOrCreateText(FutureStore store, String name, String proposedText)
       throws InterruptedException {
+    List<CompletableFuture<GetResult>> reads =
+        Stream.generate(() -> store.get(name, null)).limit(REQUIRED_READ_COUNT).toList();
+    if (reads.getFirst().join() instanceof Found first
+        && reads.stream().allMatch(read -> read.join().equals(first))) {
+      return first.body().toStringUtf8();
+    }
     boolean exists = false;
     Multiset<ByteString> bodies = HashMultiset.create();
     long backoffMillis = MIN_BACKOFF_MILLIS;
