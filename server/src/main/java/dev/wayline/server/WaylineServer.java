@@ -74,7 +74,7 @@ final class WaylineServer {
           new Gateway(
               loop,
               node.getService(index),
-              () -> stopping ? 1 : node.getShedFraction(),
+              node::getShedFraction,
               metrics,
               config.memory(),
               config.stallTimeoutMillis()));
@@ -122,6 +122,7 @@ final class WaylineServer {
   /** Shuts down without failing a call. The caller then stops the event loops. */
   void stop() throws InterruptedException {
     stopping = true;
+    node.prepareToLeave(drainDelay.toMillis());
     Thread.sleep(drainDelay);
     Stopwatch stopwatch = Stopwatch.createStarted();
     CountDownLatch departure = new CountDownLatch(1);

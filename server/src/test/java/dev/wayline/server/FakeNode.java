@@ -108,6 +108,11 @@ final class FakeNode implements Node, Service {
   }
 
   @Override
+  public void prepareToLeave(long delayMillis) {
+    shedFraction = 1;
+  }
+
+  @Override
   public float getShedFraction() {
     return shedFraction;
   }

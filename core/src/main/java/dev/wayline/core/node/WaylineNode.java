@@ -194,7 +194,7 @@ public final class WaylineNode implements Node {
 
   @Override
   public float getShedFraction() {
-    return shedFraction;
+    return isLeaving ? 1 : shedFraction;
   }
 
   @Override
@@ -213,6 +213,16 @@ public final class WaylineNode implements Node {
                 response.getGetClusterStatus().getServersList().stream()
                     .map(sampler)
                     .forEach(history::addSample));
+  }
+
+  @Override
+  public void prepareToLeave(long delayMillis) {
+    controlLoop.execute(
+        () -> {
+          if (membership != null) {
+            membership.prepareToLeave(delayMillis);
+          }
+        });
   }
 
   @Override

@@ -44,6 +44,12 @@ public interface Node {
   void addStatusSample(Function<ServerStatus, StatusSample> sampler);
 
   /**
+   * Announces that {@link #leaveCluster} follows after {@code delayMillis}. The shed fraction rises
+   * to 1 within that time.
+   */
+  void prepareToLeave(long delayMillis);
+
+  /**
    * Gives every root to the other servers. The services keep forwarding calls, so the host drains
    * its client connections afterwards.
    */

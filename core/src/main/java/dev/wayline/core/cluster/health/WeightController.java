@@ -54,6 +54,9 @@ public final class WeightController {
   /** Without the ticks of the warm-up. */
   private long tickCount;
 
+  private boolean isStopping;
+  private long leaveEndTick;
+  private long leaveTickCount;
   private int neededTickCount;
   private int faultyTickCount;
   private int slowerTickCount;
@@ -67,7 +70,8 @@ public final class WeightController {
     NEW,
     WARMING_UP,
     TAKING_ROOTS,
-    JOINED
+    JOINED,
+    LEAVING
   }
 
   public WeightController(WarmUp warmUp) {
@@ -95,9 +99,27 @@ public final class WeightController {
     changeReason = reason;
   }
 
+  /**
+   * In a busy cluster, gives up the roots and the clients gradually within {@code maxTickCount}.
+   * Otherwise the clients leave at once, and the roots stay until the server does.
+   */
+  public void startLeaving(long maxTickCount, List<Heartbeat> owners) {
+    warmUp.stop();
+    isStopping = true;
+    if (maxTickCount > 0 && compareHealth(Health.getDefaultInstance(), owners).arePeersBusy()) {
+      stage = Stage.LEAVING;
+      leaveTickCount = maxTickCount;
+      leaveEndTick = tickCount + maxTickCount;
+      changeReason = "it is shutting down";
+    }
+  }
+
   /** Returns the fraction of its clients that a joining or slow server leaves to the others. */
   public float getShedFraction() {
-    return backoffTickCount > 0 || isJoining() ? 1 - (float) weight / FULL_WEIGHT : 0;
+    if (isStopping && stage != Stage.LEAVING) {
+      return 1;
+    }
+    return backoffTickCount > 0 || isJoining() || isStopping ? 1 - (float) weight / FULL_WEIGHT : 0;
   }
 
   /** Returns whether this server is so short of CPU time that its peers probably are too. */
@@ -123,6 +145,10 @@ public final class WeightController {
       return;
     }
     tickCount++;
+    if (stage == Stage.LEAVING) {
+      weight = Math.clamp(FULL_WEIGHT * (leaveEndTick - tickCount) / leaveTickCount, 0, weight);
+      return;
+    }
     // If most servers look slow, the cause is general.
     if (!hasWarmPeer || (2 * peers.size() <= owners.size() && !isJoining())) {
       weight = FULL_WEIGHT;

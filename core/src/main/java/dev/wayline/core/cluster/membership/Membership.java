@@ -165,6 +165,13 @@ public final class Membership {
     loop.schedule(TICK_MILLIS, this::runTick);
   }
 
+  /** Announces that {@link #leaveCluster} follows after {@code delayMillis}. */
+  public void prepareToLeave(long delayMillis) {
+    // The last clients need time to move too.
+    weights.startLeaving(delayMillis * 4 / 5 / TICK_MILLIS, listOwningPeers());
+    reportHealth();
+  }
+
   /** Unless {@code isShutdown}, the server must not use the bucket any more. */
   public void leaveCluster(boolean isShutdown, Runnable onLeft) {
     isFallbackOwner = isShutdown && phase == Phase.SERVING;

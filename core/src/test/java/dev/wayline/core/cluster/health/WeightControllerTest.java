@@ -188,6 +188,29 @@ final class WeightControllerTest {
     assertThat(controller.isJoining()).isFalse();
   }
 
+  @Test
+  void serverLeavesBusyClusterGradually() {
+    joinIdleCluster();
+    controller.startLeaving(8, createPeers(BUSY));
+
+    for (int expectedWeight = FULL_WEIGHT; expectedWeight > -50; expectedWeight--) {
+      assertThat(controller.getWeight()).isEqualTo(Math.max(0, expectedWeight));
+      assertThat(controller.getShedFraction()).isEqualTo(1 - controller.getWeight() / 8f);
+      controller.countTick(BUSY, createPeers(BUSY));
+    }
+  }
+
+  @Test
+  void clientsLeaveAnIdleServerAtOnce() {
+    joinIdleCluster();
+    controller.startLeaving(8, createPeers(IDLE));
+    assertThat(controller.getShedFraction()).isEqualTo(1);
+
+    runSeconds(5, IDLE, createPeers(IDLE));
+
+    assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
+  }
+
   private void joinIdleCluster() {
     controller.countTick(IDLE, createPeers(IDLE));
     assertThat(warmUp.isRunning()).isFalse();
