@@ -2,6 +2,7 @@ package dev.wayline.core.cluster.health;
 
 import static dev.wayline.core.cluster.placement.Owner.FULL_WEIGHT;
 
+import dev.wayline.core.cluster.placement.PlacementPlanner;
 import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
@@ -19,8 +20,8 @@ public final class WeightController {
   /** Below this, a server is moving its roots, or is too slow to count as ready. */
   private static final int MIN_USEFUL_WEIGHT = 3;
 
-  private static final int WARM_STEP_TICK_COUNT = 4;
-  private static final int STEP_TICK_COUNT = 8;
+  private static final int STEP_TICK_COUNT = PlacementPlanner.PUBLICATION_TICK_COUNT;
+  private static final int WARM_STEP_WEIGHT = 2;
 
   /** A small excess of load needs this long to show as delay. */
   private static final int PROBING_STEP_TICK_COUNT = 50;
@@ -55,8 +56,9 @@ public final class WeightController {
   private long tickCount;
 
   private boolean isStopping;
-  private long leaveEndTick;
+  private long leaveStartTick;
   private long leaveTickCount;
+  private int stepWeight = 1;
   private int neededTickCount;
   private int faultyTickCount;
   private int slowerTickCount;
@@ -106,20 +108,23 @@ public final class WeightController {
   public void startLeaving(long maxTickCount, List<Heartbeat> owners) {
     warmUp.stop();
     isStopping = true;
-    if (maxTickCount > 0 && compareHealth(Health.getDefaultInstance(), owners).arePeersBusy()) {
+    if (maxTickCount > 0
+        && stage == Stage.JOINED
+        && compareHealth(Health.getDefaultInstance(), owners).arePeersBusy()) {
       stage = Stage.LEAVING;
       leaveTickCount = maxTickCount;
-      leaveEndTick = tickCount + maxTickCount;
+      leaveStartTick = tickCount;
       changeReason = "it is shutting down";
     }
   }
 
   /** Returns the fraction of its clients that a joining or slow server leaves to the others. */
   public float getShedFraction() {
-    if (isStopping && stage != Stage.LEAVING) {
-      return 1;
+    float fraction = backoffTickCount > 0 || isJoining() ? 1 - (float) weight / FULL_WEIGHT : 0;
+    if (stage == Stage.LEAVING) {
+      return Math.clamp((float) (tickCount - leaveStartTick) / leaveTickCount, fraction, 1);
     }
-    return backoffTickCount > 0 || isJoining() || isStopping ? 1 - (float) weight / FULL_WEIGHT : 0;
+    return isStopping ? 1 : fraction;
   }
 
   /** Returns whether this server is so short of CPU time that its peers probably are too. */
@@ -146,7 +151,9 @@ public final class WeightController {
     }
     tickCount++;
     if (stage == Stage.LEAVING) {
-      weight = Math.clamp(FULL_WEIGHT * (leaveEndTick - tickCount) / leaveTickCount, 0, weight);
+      long stepCount = Math.ceilDiv(leaveTickCount, STEP_TICK_COUNT);
+      long remainingCount = stepCount - Math.ceilDiv(tickCount - leaveStartTick, STEP_TICK_COUNT);
+      weight = Math.clamp(FULL_WEIGHT * remainingCount / stepCount, 0, weight);
       return;
     }
     // If most servers look slow, the cause is general.
@@ -165,13 +172,13 @@ public final class WeightController {
   private boolean tryEndWarmUp(HealthComparison comparison, boolean hasWarmPeer) {
     neededTickCount = Math.max(0, neededTickCount + (comparison.arePeersSaturated() ? 1 : -1));
     if (!warmUp.isRunning()) {
-      stepTickCount = WARM_STEP_TICK_COUNT;
+      stepWeight = WARM_STEP_WEIGHT;
     } else if (hasWarmPeer && neededTickCount < NEEDED_TICK_COUNT) {
       return false;
     }
     warmUp.stop();
     stage = Stage.TAKING_ROOTS;
-    weight = 1;
+    weight = stepWeight;
     changeReason = neededTickCount < NEEDED_TICK_COUNT ? "it is new" : "its peers are saturated";
     return true;
   }
@@ -238,7 +245,7 @@ public final class WeightController {
 
   private void raiseWeight() {
     if (++healthyTickCount % stepTickCount == 0) {
-      weight = Math.min(weight + 1, FULL_WEIGHT);
+      weight = Math.min(weight + (isJoining() ? stepWeight : 1), FULL_WEIGHT);
       changeReason = "it is healthy";
       hasRisen = true;
     }

@@ -19,6 +19,12 @@ import java.util.random.RandomGenerator;
 public final class PlacementPlanner {
   private static final int STABLE_TICK_COUNT = 5;
 
+  /**
+   * By then every server has the table of the last change. An earlier change of a weight would
+   * start from the previous table, and move most of the same slots again.
+   */
+  public static final int PUBLICATION_TICK_COUNT = STABLE_TICK_COUNT + 3;
+
   /** By then every server has measured a whole period since the last change. */
   private static final int BALANCING_TICK_COUNT = 2 * SlotLoads.PERIOD_TICK_COUNT + 3;
 

@@ -3,6 +3,7 @@ package dev.wayline.core.cluster.health;
 import static dev.wayline.core.cluster.placement.Owner.FULL_WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.cluster.placement.PlacementPlanner;
 import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
@@ -191,12 +192,29 @@ final class WeightControllerTest {
   @Test
   void serverLeavesBusyClusterGradually() {
     joinIdleCluster();
-    controller.startLeaving(8, createPeers(BUSY));
+    controller.startLeaving(20, createPeers(BUSY));
 
-    for (int expectedWeight = FULL_WEIGHT; expectedWeight > -50; expectedWeight--) {
-      assertThat(controller.getWeight()).isEqualTo(Math.max(0, expectedWeight));
-      assertThat(controller.getShedFraction()).isEqualTo(1 - controller.getWeight() / 8f);
+    for (int tick = 1; tick < 100; tick++) {
       controller.countTick(BUSY, createPeers(BUSY));
+      assertThat(controller.getWeight()).isEqualTo(tick <= 8 ? 5 : tick <= 16 ? 2 : 0);
+      assertThat(controller.getShedFraction()).isEqualTo(Math.min(1, tick / 20f));
+    }
+  }
+
+  @Test
+  void eachStepOfAWarmServerWaitsForThePreviousTable() {
+    runSeconds(1, IDLE, createPeers(BUSY));
+    warmUp.stop();
+    List<Integer> weights = new ArrayList<>();
+    for (int tick = 0; tick < 50; tick++) {
+      controller.countTick(BUSY, createPeers(BUSY));
+      weights.add(controller.getWeight());
+    }
+
+    assertThat(weights).containsOnly(2, 4, 6, 8);
+    for (int weight : List.of(2, 4, 6)) {
+      assertThat(Collections.frequency(weights, weight))
+          .isGreaterThanOrEqualTo(PlacementPlanner.PUBLICATION_TICK_COUNT - 1);
     }
   }
 
