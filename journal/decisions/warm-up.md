@@ -23,3 +23,27 @@ Without the recorded cache, the compilers worked for 24 s of a 15 s warm-up, whi
 
 ## Measurements
 
+`rolling-restart.json` with 30,000 TLS connections and a smaller preload, one run each. The full-size runs had a quiet machine, but in `packed` their generators were saturated, so they are for diagnosis.
+The window is longer than the workload's, because each restart now takes about 33 s, and the workload's 75 s cover only two.
+
+| Build | Layout and size | Wait p99, s | Interrupted jobs | Notes |
+|---|---|--:|--:|---|
+| Before (52d92844, "Count delayed tasks behind a conversion as delayed") | `packed`, full | Tasks never served | 5,995 | 6,883 cycles/s; it collapsed at the second stop |
+| Warm-up and readiness | `packed`, full | 7.0 | 0 | 7,973 cycles/s. The first stop peaked at 1.4 s, and the second at 8.7 s |
+| The same | `objects`, full | 13.8 | 0 | 6,303 cycles/s. Before any restart it used all 12 cores, at a wait p99 of 2.3 to 3.4 s |
+| With the gradual departure, and a cheaper data path | `packed`, 55% on 3 cores a server, on a busy machine | 1.07 | 0 | The three stops peaked at 1.5, 1.1 and 2.0 s |
+
+The runs differ in more than one change, so they do not give the separate gains of the warm-up, of the later readiness or of the gradual departure. `--warm-up-timeout=0s` would separate the first two.
+At that time the fleet took 7 cores in `packed` and all 12 in `objects`, and a restart leaves 8. No order of restarts can make up for that in `objects`.
+
+## Steps that were too short
+
+The first version raised a warm server's weight every 0.8 s, and lowered a stopping one's every 0.5 s. A table is published only after a stable second, so each step started from the old table, and moved slots
+again that the previous step had moved. All runs above have this defect. Moves of 64 slots, among three servers of 4 loops:
+
+| | At once | In eighths, from one table | In eighths, each from the last table |
+|---|--:|--:|--:|
+| Joining | 24 | 98 | 31 |
+| Leaving | 22 | 52 | 27 |
+
+Steps now last 1.6 s, and are larger.

@@ -38,6 +38,12 @@ The load balancer estimated each server's capacity as its load divided by its CP
 
 A server that was paused for 0.8 to 2 s took all its roots back from the peers that had just loaded them, and lost them again at its next pause. It now returns in steps, like one that was paused for longer.
 
+## On real servers
+
+`slow-server.json` in `packed`, on a quiet machine, shortened to 185 s; one run, before the smaller margin and the return in steps. The recoveries took 3.0, 2.7 and 3.5 s, with no failed call or lost lease,
+and no healthy server's weight fell. The wait p99 was 1.89 s, against a limit of 1.5 s. The throttled server's relapse was one of its four disturbances, and the flapping server's second takeover part of another.
+The run was not repeated with those two changes.
+
 ## Limits
 
 A slower machine still probes: one step after 40 s, then after 2 minutes, and then every 5. Half or more of the servers being slow counts as a general overload.
