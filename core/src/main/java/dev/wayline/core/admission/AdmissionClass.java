@@ -1,4 +1,5 @@
 package dev.wayline.core.admission;
+import dev.wayline.core.proto.NewBatch;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -81,6 +82,15 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
     return taskCount;
   }
 
+  /** A batch is limited at its owner too, because its first server may be the least busy one. */
+  private static int countTasks(Command.Enqueue enqueue) {
+    int taskCount = 0;
+    for (NewBatch batch : enqueue.getBatchesList()) {
+      taskCount += batch.getHasTasks() ? batch.getMessageCount() : 0;
+    }
+    return taskCount;
+  }
+
   private static Kind getKind(Priority priority, boolean isEnqueue, boolean isDequeue) {
     if (priority != Priority.NORMAL) {
       return Kind.ENDS_WORK;
@@ -111,6 +121,7 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
         getKind(priority, command.hasEnqueue(), command.hasDequeue()),
         flow,
         (command.hasAcquireTask() || command.hasProbeTask() ? JOB_COST : COMMAND_COST)
+            + REQUEST_COST * Math.max(0, countTasks(command.getEnqueue()) - 1)
             + getDataCost(command.getSerializedSize()),
         timeoutMillis - Math.min(COMMIT_RESERVE_MILLIS / 2, timeoutMillis / 4));
   }
