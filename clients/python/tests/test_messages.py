@@ -26,6 +26,20 @@ def test_follow_ups_keep_their_attributes_and_priorities(client):
     ]
 
 
+def test_acknowledgement_takes_the_next_batch(client):
+    queue = client.get_queue("batches")
+    queue.enqueue_batch([b"a", b"b", b"c"])
+    first_batch = queue.dequeue(1, wait=60)
+
+    refusals, second_batch = queue.ack_and_dequeue(first_batch, 5)
+
+    assert refusals == []
+    assert [message.body for message in second_batch] == [b"b", b"c"]
+    assert all(message.is_valid for message in second_batch)
+    assert queue.ack_and_dequeue(second_batch, 5) == ([], [])
+    assert queue.get_status().in_flight_count == 0
+
+
 def test_single_dead_letters_are_listed_redriven_and_deleted(client):
     queue = client.get_queue("single")
     queue.configure(max_attempts=1)

@@ -575,7 +575,7 @@ def test_next_task_is_refunded_after_an_interrupt_that_follows_its_reply(fake, q
             raise KeyboardInterrupt
 
     fake.set_replies("complete", {"next": {"messages": [{**DELIVERY, "receipt": "r2"}]}})
-    monkeypatch.setattr(wayline._consumer.Consumer, "_follow_hint", raise_interrupt)
+    monkeypatch.setattr(wayline._consumer.Consumer, "follow_hint", raise_interrupt)
     with pytest.raises(KeyboardInterrupt):
         queue.run_worker(lambda task: None)
     wait_until(lambda: fake.get_values("nack", "receipts") == [["r2"]], timeout=20)

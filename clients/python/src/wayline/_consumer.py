@@ -51,7 +51,7 @@ class Consumer:
         """Yields each non-empty dequeue result with its send time, until `wait` ends."""
         long_wait = LongWait(wait)
         poll_duration = max(visibility / 3, _MIN_POLL_DURATION)
-        fields = self._create_fields(max_messages, visibility)
+        fields = self.create_fields(max_messages, visibility)
         overdue_hint_count = 0
         while overdue_hint_count <= _MAX_OVERDUE_HINT_COUNT and self._is_active():
             # A frozen server shows only when the poll ends, and the retry must then still find
@@ -72,7 +72,7 @@ class Consumer:
             except WaylineError as error:
                 long_wait.record_failure(error)
                 continue
-            has_hint = self._follow_hint(response)
+            has_hint = self.follow_hint(response)
             if deliveries := response.get("messages"):
                 yield deliveries, sent_at
             if response.get("has_withheld_messages"):
@@ -104,10 +104,10 @@ class Consumer:
         # The message's renewals go on until the response.
         ack_wait = min(MAX_ACK_WAIT, visibility / 6) if self._is_queue_busy else 0
         response, sent_at = task._send_completion(
-            completion, self._create_fields(1, visibility), record_attempt, ack_wait
+            completion, self.create_fields(1, visibility), record_attempt, ack_wait
         )
         dequeued = response.get("next") or {}
-        self._follow_hint(dequeued)
+        self.follow_hint(dequeued)
         return self._create_task(dequeued.get("messages", []), sent_at, visibility)
 
     def end_completion(self) -> None:
@@ -123,14 +123,14 @@ class Consumer:
         slot = self._backup_slot
         return functools.partial(slot.publish_call, visibility=visibility) if slot else None
 
-    def _create_fields(self, max_messages: int, visibility: float) -> Json:
+    def create_fields(self, max_messages: int, visibility: float) -> Json:
         return {
             "max_messages": max_messages,
             "visibility_ms": encode_ttl("visibility", visibility),
             "owner": self._get_owner(),
         }
 
-    def _follow_hint(self, response: Json) -> bool:
+    def follow_hint(self, response: Json) -> bool:
         if (hint := response.get("hint_partition")) is not None:
             self._partition = hint
         return hint is not None

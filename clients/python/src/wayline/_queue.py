@@ -1,6 +1,7 @@
 """Messages, tasks and the administration of one queue."""
 
 import contextlib
+import functools
 import itertools
 import math
 import threading
@@ -118,24 +119,27 @@ class Queue:
 
         Waits up to `wait` seconds for the first one, or without limit if `wait` is None.
         """
-        if max_messages < 1:
-            raise ValueError(f"max_messages must be at least 1, not {max_messages}")
+        _check_max_messages(max_messages)
         for deliveries, sent_at in self._consumer.poll_deliveries(max_messages, visibility, wait):
-            valid_messages, expired_deliveries = [], []
-            for delivery in deliveries:
-                if (message := parse_message(delivery, sent_at)).is_valid:
-                    valid_messages.append(message)
-                else:
-                    expired_deliveries.append(delivery)  # The servers may still hold it.
-            refund = create_refund(self._path, {"messages": expired_deliveries})
-            self._caller.send_in_background(refund)
-            if valid_messages:
-                return valid_messages
+            if messages := self._parse_valid_messages(deliveries, sent_at):
+                return messages
         return []
+
+    def ack_and_dequeue(
+        self, messages: Iterable[Message], max_messages: int = 1, *, visibility: float = DEFAULT_TTL
+    ) -> tuple[list[Refusal], list[Message]]:
+        """Like `ack`, and also returns up to `max_messages` ready messages from the same call.
+
+        That halves a batch consumer's round trips. It does not wait: without messages, `dequeue`.
+        """
+        _check_max_messages(max_messages)
+        return self._send_receipts(
+            "ack", messages, next=self._consumer.create_fields(max_messages, visibility)
+        )
 
     def ack(self, messages: Iterable[Message]) -> list[Refusal]:
         """Removes `messages`. Returns those that were refused, as their delivery had ended."""
-        return self._send_receipts("ack", messages)
+        return self._send_receipts("ack", messages)[0]
 
     def nack(
         self,
@@ -149,14 +153,14 @@ class Queue:
 
         `error` and `refund_attempt` are as in `Task.nack`.
         """
-        return self._send_receipts("nack", messages, **encode_nack(delay, error, refund_attempt))
+        return self._send_receipts("nack", messages, **encode_nack(delay, error, refund_attempt))[0]
 
     def extend(
         self, messages: Iterable[Message], *, visibility: float = DEFAULT_TTL
     ) -> list[Refusal]:
         """Hides `messages` for `visibility` seconds from now. Returns those that were refused."""
         visibility_ms = encode_ttl("visibility", visibility)
-        return self._send_receipts("extend", messages, visibility_ms=visibility_ms)
+        return self._send_receipts("extend", messages, visibility_ms=visibility_ms)[0]
 
     def receive_task(
         self, *, visibility: float = DEFAULT_TTL, wait: float | None = 0
@@ -318,9 +322,10 @@ class Queue:
 
     def _send_receipts(
         self, operation: str, messages: Iterable[Message], **fields: object
-    ) -> list[Refusal]:
+    ) -> tuple[list[Refusal], list[Message]]:
+        """Returns the refusals, and the messages of any `next` in `fields`."""
         if not (batch := list(messages)):
-            return []
+            return [], []
         if operation != "extend":
             for message in batch:
                 message._deadline = -math.inf  # Also if the outcome turns out unknown.
@@ -328,10 +333,29 @@ class Queue:
         request = Request("POST", f"{self._path}/{operation}", {"receipts": receipts, **fields})
         request.is_resumable = operation == "ack"
         request.ends_grant = operation == "nack"
+        if "next" in fields:
+            request.create_refund = functools.partial(create_refund, self._path)
         response, sent_at = self._caller.call_timed(request)
         refusals = []
         for message, result in zip(batch, response["results"], strict=True):
             message._deadline = compute_expiry(sent_at, result)
             if failure := result.get("error"):
                 refusals.append(Refusal(message, create_error(failure["message"], failure["code"])))
-        return refusals
+        dequeued = response.get("next") or {}
+        self._consumer.follow_hint(dequeued)
+        return refusals, self._parse_valid_messages(dequeued.get("messages", []), sent_at)
+
+    def _parse_valid_messages(self, deliveries: list[Json], sent_at: float) -> list[Message]:
+        valid_messages, expired_deliveries = [], []
+        for delivery in deliveries:
+            if (message := parse_message(delivery, sent_at)).is_valid:
+                valid_messages.append(message)
+            else:
+                expired_deliveries.append(delivery)  # The servers may still hold it.
+        self._caller.send_in_background(create_refund(self._path, {"messages": expired_deliveries}))
+        return valid_messages
+
+
+def _check_max_messages(max_messages: int) -> None:
+    if max_messages < 1:
+        raise ValueError(f"max_messages must be at least 1, not {max_messages}")

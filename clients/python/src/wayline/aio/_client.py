@@ -11,7 +11,7 @@ from .. import _client, _group, _lease, _queue, _task
 from .._background import REFUND_TIMEOUT, delay_exit, run_cleanup, start_thread
 from .._clock import read_clock
 from .._code_origin import get_package
-from .._models import KeyInfo, Message
+from .._models import KeyInfo, Message, Refusal
 from .._protocol import DEFAULT_TTL
 from .._task_timer import DEFAULT_KILL_DELAY
 from ._lease import Lease, Task
@@ -50,6 +50,14 @@ class Queue(Wrapper[_queue.Queue]):
         return await run_call(
             lambda: self._blocking.dequeue(max_messages, visibility=visibility, wait=wait),
             release=lambda messages: self._blocking.nack(messages, refund_attempt=True),
+        )
+
+    async def ack_and_dequeue(
+        self, messages: Iterable[Message], max_messages: int = 1, *, visibility: float = DEFAULT_TTL
+    ) -> tuple[list[Refusal], list[Message]]:
+        return await run_call(
+            lambda: self._blocking.ack_and_dequeue(messages, max_messages, visibility=visibility),
+            release=lambda result: self._blocking.nack(result[1], refund_attempt=True),
         )
 
     async def receive_task(

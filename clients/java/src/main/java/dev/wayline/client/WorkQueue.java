@@ -102,9 +102,7 @@ public final class WorkQueue {
    */
   public Outcome<List<ReceivedMessage>> dequeue(int maxMessages, Duration visibility, Duration wait)
       throws InterruptedException {
-    if (maxMessages < 1) {
-      throw new IllegalArgumentException("maxMessages is " + maxMessages + "; it must be positive");
-    }
+    checkMaxMessages(maxMessages);
     int visibilityMillis = Durations.toTtlMillis("visibility", visibility);
     DequeueRequest.Builder request =
         DequeueRequest.newBuilder()
@@ -195,20 +193,30 @@ public final class WorkQueue {
     if (messages.isEmpty()) {
       return new Outcome.Applied<>(List.of());
     }
-    AckRequest.Builder request = AckRequest.newBuilder().setQueue(name);
-    boolean isAnyHeld = false;
-    for (ReceivedMessage message : messages) {
-      isAnyHeld |= message.renewer.awaitResumption();
-      message.renewer.beginEnding();
-      request.addReceipts(message.getDelivery().getReceipt());
-    }
-    try {
-      return client
-          .call(Request.newBuilder().setAck(request).build(), isAnyHeld)
-          .map(response -> recordAcks(messages, response.getAck().getResultsList()));
-    } finally {
-      messages.forEach(message -> message.renewer.stop());
-    }
+    return sendAck(messages, AckRequest.newBuilder()).map(AckResult::results);
+  }
+
+  /** The {@code results} of the acknowledged messages, in order, and the next messages. */
+  public record AckResult(List<ReceiptResult> results, List<ReceivedMessage> nextMessages) {}
+
+  /**
+   * Like {@link #ack}, and takes up to {@code maxMessages} ready messages in the same call, which
+   * halves a batch consumer's round trips. It does not wait: if it returns none, call {@link
+   * #dequeue}.
+   */
+  public Outcome<AckResult> ackAndDequeue(
+      List<ReceivedMessage> messages, int maxMessages, Duration visibility)
+      throws InterruptedException {
+    checkMaxMessages(maxMessages);
+    AckRequest.Builder request = AckRequest.newBuilder();
+    request
+        .getNextBuilder()
+        .setMaxMessages(maxMessages)
+        .setVisibilityMs(Durations.toTtlMillis("visibility", visibility))
+        .setOwner(client.owner);
+    return messages.isEmpty()
+        ? new Outcome.Applied<>(new AckResult(List.of(), List.of()))
+        : sendAck(messages, request);
   }
 
   /**
@@ -415,6 +423,39 @@ public final class WorkQueue {
     return client
         .call(Request.newBuilder().setConfigureQueue(request).build())
         .map(Response::getConfigureQueue);
+  }
+
+  private static void checkMaxMessages(int maxMessages) {
+    if (maxMessages < 1) {
+      throw new IllegalArgumentException("maxMessages is " + maxMessages + "; it must be positive");
+    }
+  }
+
+  private Outcome<AckResult> sendAck(List<ReceivedMessage> messages, AckRequest.Builder request)
+      throws InterruptedException {
+    boolean isAnyHeld = false;
+    for (ReceivedMessage message : messages) {
+      isAnyHeld |= message.renewer.awaitResumption();
+      message.renewer.beginEnding();
+      request.addReceipts(message.getDelivery().getReceipt());
+    }
+    int visibilityMillis = request.getNext().getVisibilityMs();
+    try {
+      WaylineClient.Granted<ReceivedMessage> granted =
+          client.requestGrants(
+              Request.newBuilder().setAck(request.setQueue(name)).build(),
+              isAnyHeld,
+              reply -> receiveDeliveries(reply, visibilityMillis));
+      return granted
+          .reply()
+          .toOutcome()
+          .map(
+              response ->
+                  new AckResult(
+                      recordAcks(messages, response.getAck().getResultsList()), granted.grants()));
+    } finally {
+      messages.forEach(message -> message.renewer.stop());
+    }
   }
 
   private static List<ReceiptResult> recordAcks(

@@ -110,6 +110,27 @@ final class WorkQueueTest extends ClientTestBase {
   }
 
   @Test
+  void batchAcknowledgementTakesTheNextMessages() throws Exception {
+    server.setHandler(DEQUEUE, request -> createDelivery("", 1, 60_000));
+    ReceiptsResponse.Builder acknowledged = ReceiptsResponse.newBuilder();
+    acknowledged.addResultsBuilder().setOk(true);
+    acknowledged.setNext(createDelivery("", 1, 60_000).getDequeue());
+    acknowledged.getNextBuilder().getMessagesBuilder(0).setReceipt("r2");
+    server.setHandler(ACK, request -> Response.newBuilder().setAck(acknowledged));
+    WorkQueue queue = createClient().getQueue("queue");
+
+    WorkQueue.AckResult result =
+        queue.ackAndDequeue(List.of(dequeueOne(queue)), 10, MINUTE).getOrThrow();
+
+    assertThat(result.results()).singleElement().matches(receipt -> receipt.getOk());
+    assertThat(server.getRequests(ACK).get(0).getAck().getNext().getMaxMessages()).isEqualTo(10);
+    assertThat(server.getRequests(DEQUEUE)).hasSize(1);
+    result.nextMessages().forEach(ReceivedMessage::close);
+    waitUntil(() -> !server.getRequests(NACK).isEmpty());
+    assertThat(server.getRequests(NACK).get(0).getNack().getReceiptsList()).containsExactly("r2");
+  }
+
+  @Test
   void redriveOfNoIdsSendsNoRequestThatWouldRedriveAll() throws Exception {
     WorkQueue queue = createClient().getQueue("queue");
 
