@@ -1,5 +1,4 @@
 package dev.wayline.core.admission;
-import dev.wayline.core.proto.NewBatch;
 
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -7,6 +6,7 @@ import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.RootRef;
 
 /**
@@ -124,6 +124,10 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
             + REQUEST_COST * Math.max(0, countTasks(command.getEnqueue()) - 1)
             + getDataCost(command.getSerializedSize()),
         timeoutMillis - Math.min(COMMIT_RESERVE_MILLIS / 2, timeoutMillis / 4));
+  }
+
+  static Object getCompletionFlow(String queue) {
+    return new Flow(Request.OperationCase.COMPLETE, queue.hashCode());
   }
 
   boolean isNewWork() {

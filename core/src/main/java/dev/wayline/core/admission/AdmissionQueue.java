@@ -105,6 +105,12 @@ public final class AdmissionQueue {
     return OptionalInt.of((int) (flow.lastRetryMillis - nowMillis));
   }
 
+  /** Returns how long the oldest new work of {@code flowKey} has waited, or 0. */
+  long getWaitMillis(Object flowKey) {
+    FairQueue.Flow<WaitingCall> flow = normalCalls.calls.findFlow(flowKey);
+    return flow == null ? 0 : loop.getMonotonicMillis() - flow.getFirst().queuedMillis;
+  }
+
   /** Starts a call at once if none is waiting. Otherwise it queues the call and polls. */
   public Cancellable submitCall(AdmissionClass admissionClass, BooleanSupplier tryStart) {
     if (isEmpty() && tryStart.getAsBoolean()) {

@@ -87,6 +87,13 @@ public final class CallScheduler {
         () -> refuse.accept(createRefusal((int) minDelayMillis)));
   }
 
+  /** Returns how long the completions with {@code next} of {@code queue} wait for this loop. */
+  public long getCompletionDelayMillis(String queue) {
+    return hasWaitingCalls()
+        ? waitingCalls.getWaitMillis(AdmissionClass.getCompletionFlow(queue))
+        : 0;
+  }
+
   private static Failure createRefusal(int minDelayMillis) {
     return REFUSAL.toBuilder()
         .setRetryAfterMs(Math.max(REFUSAL.getRetryAfterMs(), minDelayMillis))

@@ -142,6 +142,11 @@ public final class Router implements CommandSender {
   }
 
   @Override
+  public long getCompletionDelayMillis(String queue) {
+    return scheduler.getCompletionDelayMillis(queue);
+  }
+
+  @Override
   public int getServerCount() {
     return view.owners().size();
   }

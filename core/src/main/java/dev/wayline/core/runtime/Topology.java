@@ -16,4 +16,9 @@ public interface Topology {
 
   /** Returns the number of loops of all servers that own roots. */
   int getLoopCount();
+
+  /** Returns how long the completions of {@code queue} wait for this loop's CPU time. */
+  default long getCompletionDelayMillis(String queue) {
+    return 0;
+  }
 }

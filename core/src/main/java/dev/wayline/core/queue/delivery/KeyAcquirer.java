@@ -1,4 +1,5 @@
 package dev.wayline.core.queue.delivery;
+import dev.wayline.core.admission.TaskWindow;
 
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -37,6 +38,7 @@ public final class KeyAcquirer {
   private final DeliveryTable deliveries;
   private final Runnable onMessagesReady;
   private final AcquisitionWindow window;
+  private final TaskWindow taskWindow = new TaskWindow();
   private final PrefetchDepth prefetchDepth = new PrefetchDepth();
 
   /** Has the visibility of the newest {@code next}, and no owner. */
@@ -65,9 +67,16 @@ public final class KeyAcquirer {
     return hasDurableGrants;
   }
 
-  /** Returns whether further deliveries must wait for the acquisitions in progress. */
+  /** Returns whether further deliveries must wait for acquisitions or completions in progress. */
   public boolean isThrottled() {
-    return window.isFull() && !scheduler.isNextMessageReturned();
+    return (window.isFull() || isTaskWindowFull()) && !scheduler.isNextMessageReturned();
+  }
+
+  private boolean isTaskWindowFull() {
+    return taskWindow.isFull(
+        deliveries.getInFlightCount(),
+        root.getTopology().getCompletionDelayMillis(partition.getQueue().getName()),
+        root.getMonotonicMillis());
   }
 
   boolean isIdle() {
