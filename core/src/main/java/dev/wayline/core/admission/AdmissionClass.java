@@ -67,7 +67,7 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
         new Flow(request.getOperationCase(), tenant.hashCode()),
         REQUEST_COST * Math.max(1, countTasks(request.getEnqueue()))
             + getDataCost(request.getSerializedSize()),
-        getMaxDelayMillis(request.getTimeoutMs()));
+        getMaxDelayMillis(request));
   }
 
   /**
@@ -143,11 +143,15 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
     return Math.min(MAX_DATA_COST, byteCount / BYTES_PER_COST);
   }
 
-  private static long getMaxDelayMillis(int requestedTimeoutMillis) {
+  /** A long poll may spend its wait here: once refused, it would only be sent again. */
+  private static long getMaxDelayMillis(Request request) {
+    int maxTimeoutMillis =
+        Math.clamp(request.getDequeue().getWaitMs(), 0, Limits.MAX_WAIT_MILLIS)
+            + Limits.ATTEMPT_TIMEOUT_MILLIS;
     int timeoutMillis =
-        requestedTimeoutMillis > 0
-            ? Math.min(requestedTimeoutMillis, Limits.ATTEMPT_TIMEOUT_MILLIS)
-            : Limits.ATTEMPT_TIMEOUT_MILLIS;
+        request.getTimeoutMs() > 0
+            ? Math.min(request.getTimeoutMs(), maxTimeoutMillis)
+            : maxTimeoutMillis;
     return timeoutMillis - Math.min(COMMIT_RESERVE_MILLIS, timeoutMillis / 2);
   }
 }

@@ -7,21 +7,21 @@ package dev.wayline.core.admission;
  * journal/decisions/goodput-under-overload.md.
  */
 public final class TaskWindow {
-  /** A standing queue keeps the loop busy and its batches large. */
-  private static final long TARGET_DELAY_MILLIS = 500;
+  /** Below the libraries' attempt timeouts. At 500 ms the loop was sometimes idle. */
+  private static final long TARGET_DELAY_MILLIS = 1000;
 
   private static final long PERIOD_MILLIS = 250;
-  private static final int MIN_SIZE = 16;
+  private static final int MIN_SIZE = 64;
 
   /** Small, because a change of the size shows in the delay only after a job's duration. */
-  private static final double STEP_FRACTION = 0.01;
+  private static final double STEP_FRACTION = 0.02;
 
-  private static final double MAX_STEP_COUNT = 4;
+  private static final double MAX_STEP_COUNT = 2;
 
   /** A call waits for about this long while a busy loop keeps up. */
   private static final long IDLE_DELAY_MILLIS = 100;
 
-  private static final double IDLE_STEP_FRACTION = 0.05;
+  private static final double IDLE_STEP_FRACTION = 0.2;
 
   private double size = Double.POSITIVE_INFINITY;
   private long previousDelayMillis;

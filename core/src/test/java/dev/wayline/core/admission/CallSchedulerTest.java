@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.NewMessage;
@@ -110,6 +111,16 @@ class CallSchedulerTest {
 
     assertThat(events).hasSize(9000).endsWith("timeout");
     assertThat(Collections.frequency(events, "enqueue")).isBetween(6900, 7100);
+  }
+
+  @Test
+  void longPollIsNotRefusedDuringItsWait() {
+    var poll = DequeueRequest.newBuilder().setWaitMs(20_000);
+    submitRequests("poll", Request.newBuilder().setDequeue(poll).build(), 30_000);
+    loop.runForMillis(27_100);
+
+    assertThat(events).hasSize(30_000);
+    assertThat(Collections.frequency(events, "poll")).isBetween(26_900, 27_100);
   }
 
   @Test

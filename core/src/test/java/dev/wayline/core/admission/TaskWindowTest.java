@@ -17,7 +17,7 @@ final class TaskWindowTest {
   @Test
   void neverStopsAPartition() {
     assertThat(isFullAfter(1000, /* inFlightCount= */ 1000, 5000)).isTrue();
-    assertThat(window.isFull(15, 5000, nowMillis)).isFalse();
+    assertThat(window.isFull(63, 5000, nowMillis)).isFalse();
   }
 
   @Test

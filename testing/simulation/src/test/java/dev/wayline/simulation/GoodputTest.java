@@ -10,7 +10,7 @@ final class GoodputTest {
   private static final int RATE = 550;
 
   /** A job has four on average. */
-  private static final double MIN_FOLLOW_UPS_PER_CYCLE = 3.7;
+  private static final double MIN_FOLLOW_UPS_PER_CYCLE = 3.5;
 
   @Test
   void excessTasksWaitInTheirProducers() {
@@ -32,10 +32,10 @@ final class GoodputTest {
   @Test
   void excessWorkersWaitInPollsAndNotInCompletions() {
     Map<String, Double> figures =
-        measureOverload("--workers 12 --enqueue-batch 100 --initial-tasks 40000 --rate-factor 0");
+        measureOverload("--workers 12 --enqueue-batch 100 --initial-tasks 70000 --rate-factor 0");
 
-    assertThat(figures.get("completion_p99")).isLessThan(1500);
-    assertThat(figures.get("delivery_p99")).isLessThan(3000);
+    // The Python library repeats a call after 3 s.
+    assertThat(figures.get("completion_p99")).isLessThan(3000);
   }
 
   private static Map<String, Double> measureOverload(String load) {

@@ -1,7 +1,7 @@
 package dev.wayline.core.queue.delivery;
-import dev.wayline.core.admission.TaskWindow;
 
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.admission.TaskWindow;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
