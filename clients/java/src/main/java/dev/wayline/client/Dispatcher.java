@@ -40,7 +40,7 @@ final class Dispatcher {
   final EventLoop loop;
   final RetryBudget budget = new RetryBudget(System.nanoTime());
   final PartitionCounts partitionCounts = new PartitionCounts();
-  final EnqueueWindows enqueueWindows = new EnqueueWindows(this::dispatchCall);
+  final EnqueueWindows enqueueWindows;
   final RequestIdSource requestIds;
   final OwnerRouter router;
 
@@ -69,6 +69,7 @@ final class Dispatcher {
   Dispatcher(ClientOptions options) {
     this.options = options;
     loop = options.eventLoops.selectLoop();
+    enqueueWindows = new EnqueueWindows(loop, this::dispatchCall);
     requestIds = new RequestIdSource(this, options.clock);
     List<String> addresses = new ArrayList<>(options.endpoints);
     Collections.shuffle(addresses);
@@ -270,7 +271,6 @@ final class Dispatcher {
     long nowNanos = System.nanoTime();
     connections.forEach(connection -> connection.checkTimeouts(nowNanos));
     closeIdleConnections(nowNanos);
-    enqueueWindows.refuseOverdueCalls(nowNanos);
     searchForServer(nowNanos);
     compareLinks();
     router.runTick(peakOpenCallCount, nowNanos);

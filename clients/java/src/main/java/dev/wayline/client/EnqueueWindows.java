@@ -1,12 +1,15 @@
 package dev.wayline.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Response;
+import io.netty.channel.EventLoop;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
@@ -14,6 +17,7 @@ import java.util.function.Consumer;
  * lengthen its garbage collections, and so delay every other client. Confined to the event loop.
  */
 final class EnqueueWindows {
+  private final EventLoop loop;
   private final Consumer<RetryingCall> sender;
   private final Map<String, Window> windowsByQueue = new HashMap<>();
 
@@ -24,14 +28,24 @@ final class EnqueueWindows {
     /** For each open call, the number of open calls at its start. */
     final Map<RetryingCall, Integer> openCalls = new HashMap<>();
 
-    final Set<RetryingCall> waitingCalls = new LinkedHashSet<>();
+    /** Each with the timer that refuses it, so that a long queue needs no scans. */
+    final Map<RetryingCall, Future<?>> waitingCalls = new LinkedHashMap<>();
 
     boolean isFull() {
       return openCalls.size() >= limit.getLimit();
     }
+
+    boolean removeWaitingCall(RetryingCall call) {
+      Future<?> timer = waitingCalls.remove(call);
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      return timer != null;
+    }
   }
 
-  EnqueueWindows(Consumer<RetryingCall> sender) {
+  EnqueueWindows(EventLoop loop, Consumer<RetryingCall> sender) {
+    this.loop = loop;
     this.sender = sender;
   }
 
@@ -42,7 +56,10 @@ final class EnqueueWindows {
     }
     Window window = windowsByQueue.computeIfAbsent(getQueue(call), queue -> new Window());
     if (window.isFull()) {
-      window.waitingCalls.add(call);
+      // With under a quarter of its timeout left, a call would often end as OUTCOME_UNKNOWN.
+      long delayNanos = (call.getDeadlineNanos() - System.nanoTime()) / 4 * 3;
+      window.waitingCalls.put(
+          call, loop.schedule(() -> refuseCall(window, call), delayNanos, NANOSECONDS));
     } else {
       sendCall(window, call);
     }
@@ -68,13 +85,10 @@ final class EnqueueWindows {
     if (window == null || window.openCalls.remove(call) == null) {
       return;
     }
-    long nowNanos = System.nanoTime();
     while (!window.isFull() && !window.waitingCalls.isEmpty()) {
-      RetryingCall next = window.waitingCalls.iterator().next();
-      if (!tryRefuseOverdue(window, next, nowNanos)) {
-        window.waitingCalls.remove(next);
-        sendCall(window, next);
-      }
+      RetryingCall next = window.waitingCalls.keySet().iterator().next();
+      window.removeWaitingCall(next);
+      sendCall(window, next);
     }
     if (window.openCalls.isEmpty()) {
       windowsByQueue.remove(getQueue(call));
@@ -84,20 +98,19 @@ final class EnqueueWindows {
   /** Returns whether {@code call} was waiting. */
   boolean removeCall(RetryingCall call) {
     Window window = windowsByQueue.get(getQueue(call));
-    return window != null && window.waitingCalls.remove(call);
-  }
-
-  void refuseOverdueCalls(long nowNanos) {
-    for (Window window : windowsByQueue.values()) {
-      List.copyOf(window.waitingCalls).forEach(call -> tryRefuseOverdue(window, call, nowNanos));
-    }
+    return window != null && window.removeWaitingCall(call);
   }
 
   /** Passes the waiting calls to the sender, which fails them. */
   void close() {
     List<Window> windows = List.copyOf(windowsByQueue.values());
     windowsByQueue.clear();
-    windows.forEach(window -> window.waitingCalls.forEach(sender));
+    for (Window window : windows) {
+      for (RetryingCall call : List.copyOf(window.waitingCalls.keySet())) {
+        window.removeWaitingCall(call);
+        sender.accept(call);
+      }
+    }
   }
 
   private void sendCall(Window window, RetryingCall call) {
@@ -105,19 +118,13 @@ final class EnqueueWindows {
     sender.accept(call);
   }
 
-  /** With under a quarter of its timeout left, a call would often end as OUTCOME_UNKNOWN. */
-  private static boolean tryRefuseOverdue(Window window, RetryingCall call, long nowNanos) {
-    long waitedNanos = nowNanos - call.getSentNanos();
-    if (!call.isExpired(nowNanos + waitedNanos / 3)) {
-      return false;
-    }
+  private static void refuseCall(Window window, RetryingCall call) {
     window.waitingCalls.remove(call);
     call.failCall(
         Responses.createFailure(
             FailureCode.OVERLOADED,
             "the call timed out behind %d open enqueues to queue \"%s\""
                 .formatted(window.openCalls.size(), getQueue(call))));
-    return true;
   }
 
   private static String getQueue(RetryingCall call) {

@@ -368,7 +368,7 @@ final class RetryingCall implements Call {
   }
 
   /** A dequeue that servers only refused has no job to preserve, unless a proxy repeated it. */
-  private long getDeadlineNanos() {
+  long getDeadlineNanos() {
     return request.hasDequeue() && !isResultLost
         ? deadlineNanos
         : deadlineNanos + resumeTimeoutNanos;
