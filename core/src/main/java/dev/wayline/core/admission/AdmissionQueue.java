@@ -19,6 +19,9 @@ public final class AdmissionQueue {
   /** Below the Python library's first attempt timeout, after which it would send a second copy. */
   private static final int MAX_ENQUEUE_WAIT_MILLIS = 2000;
 
+  /** For each refusal per admitted call. */
+  private static final int RETRY_DELAY_STEP_MILLIS = 4000;
+
   /** Leaves three attempts within the libraries' default timeout. */
   private static final int MAX_RETRY_DELAY_MILLIS = 12_000;
 
@@ -78,8 +81,9 @@ public final class AdmissionQueue {
 
   /**
    * Returns a {@code retry_after_ms} if a new call is an enqueue that would wait too long, and must
-   * be refused now. Refused calls are told to return one after another, as fast as their flow
-   * advances, so that few are refused twice.
+   * be refused now. The delay is the flow's present wait, and grows with the flow's ratio of
+   * refused to admitted calls, so that refusals take little CPU time, and yet a few refused calls
+   * return soon.
    */
   public OptionalInt tryDeferCall(AdmissionClass admissionClass) {
     FairQueue.Flow<WaitingCall> flow =
@@ -97,12 +101,13 @@ public final class AdmissionQueue {
         || millisPerCost * flow.getTotalCost() <= MAX_ENQUEUE_WAIT_MILLIS) {
       return OptionalInt.empty();
     }
-    flow.lastRetryMillis =
-        Math.clamp(
-            flow.lastRetryMillis + millisPerCost * admissionClass.cost(),
-            (double) nowMillis + Math.min(waitedMillis, MAX_RETRY_DELAY_MILLIS),
-            (double) nowMillis + MAX_RETRY_DELAY_MILLIS);
-    return OptionalInt.of((int) (flow.lastRetryMillis - nowMillis));
+    flow.refusedCost += admissionClass.cost();
+    double refusalRatio =
+        (double) flow.refusedCost / Math.max(flow.getAddedCost(), flow.getTotalCost());
+    return OptionalInt.of(
+        (int)
+            Math.min(
+                MAX_RETRY_DELAY_MILLIS, waitedMillis + RETRY_DELAY_STEP_MILLIS * refusalRatio));
   }
 
   /** Returns how long the oldest new work of {@code flowKey} has waited, or 0. */

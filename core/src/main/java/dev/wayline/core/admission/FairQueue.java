@@ -25,15 +25,20 @@ final class FairQueue<T> {
   private int elementCount;
 
   static final class Flow<T> {
-    /** When the last element that was refused is due to return. */
-    double lastRetryMillis;
+    /** The cost of the elements that were not added, since the flow was last empty. */
+    long refusedCost;
 
     private final SequencedSet<T> elements = new LinkedHashSet<>();
     private int remainingCost = TURN_COST;
     private long totalCost;
+    private long addedCost;
 
     T getFirst() {
       return elements.getFirst();
+    }
+
+    long getAddedCost() {
+      return addedCost;
     }
 
     long getTotalCost() {
@@ -58,7 +63,9 @@ final class FairQueue<T> {
   }
 
   void addLast(T element) {
-    countElement(element).elements.add(element);
+    Flow<T> flow = countElement(element);
+    flow.elements.add(element);
+    flow.addedCost += getAdmissionClass.apply(element).cost();
   }
 
   /**

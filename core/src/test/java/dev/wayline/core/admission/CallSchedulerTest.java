@@ -130,9 +130,8 @@ class CallSchedulerTest {
 
     submitRequests("late", createEnqueue("flooded"), 20_000);
     assertThat(refusals).hasSize(20_000);
-    // The calls return at the flow's rate of one a millisecond.
     assertThat(refusals.getFirst().getRetryAfterMs()).isBetween(1400, 1600);
-    assertThat(refusals.get(3000).getRetryAfterMs()).isBetween(4200, 4800);
+    assertThat(refusals.get(5000).getRetryAfterMs()).isBetween(5400, 5600);
     assertThat(refusals.getLast().getRetryAfterMs()).isEqualTo(12_000);
 
     submitRequests("other", createEnqueue("other"), 1);
