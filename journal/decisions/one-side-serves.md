@@ -48,7 +48,7 @@ With reads that lag by 8 s, the two real servers above fenced none of 16 holders
 | On the virtual clock | Both sides | One side |
 |---|---|---|
 | A holder, while reads lag by 8 s | Fenced | Keeps its lease |
-| A dead holder's key, while reads lag by 15 s | Over 10 s late | 0.3 and 0.6 s late |
+| A dead holder's key, while reads lag by 15 s | Over 10 s late | 0.3 and 0.6 s late; up to 2.7 s with other random sequences |
 | A renewal in a contended root | Over 800 ms | Under 800 ms |
 | A late renewal, while a new server's connections are refused | Lost | Kept |
 

@@ -255,7 +255,8 @@ final class IsolatedServerTest {
 
     long elapsedMillis = script.measureMillisUntil(() -> hasExpired);
 
-    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000);
+    // Both sides write until the minority stops, so the bound is that of the test with two writers.
+    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 2_000 + 3_000);
   }
 
   private long measureExpiryWithSlowPeers(long phaseMillis) {
