@@ -44,6 +44,9 @@ final class Dispatcher {
   final RequestIdSource requestIds;
   final OwnerRouter router;
 
+  /** The polls whose completions are open too. They do not make a client busy. */
+  int overlappingPollCount;
+
   /** The preferred endpoint, then the others in an order that spreads the clients' failovers. */
   private final List<Endpoint> endpoints;
 
@@ -92,15 +95,23 @@ final class Dispatcher {
 
   /** Thread-safe. */
   Call startCall(RetryingCall call) {
+    loop.execute(prepareStart(call));
+    return call;
+  }
+
+  /** Starts both calls in one task, so that they share a batch. Thread-safe. */
+  void startCalls(RetryingCall first, RetryingCall second, Runnable onStart) {
+    List<Runnable> steps = List.of(onStart, prepareStart(first), prepareStart(second));
+    loop.execute(() -> steps.forEach(Runnable::run));
+  }
+
+  private Runnable prepareStart(RetryingCall call) {
     String invalidField = RequestText.findInvalidField(call.getRequest());
     if (invalidField == null) {
-      loop.execute(() -> enqueueWindows.startCall(call));
-    } else {
-      String message = invalidField + " has an unpaired surrogate";
-      loop.execute(
-          () -> call.failCall(Responses.createFailure(FailureCode.INVALID_ARGUMENT, message)));
+      return () -> enqueueWindows.startCall(call);
     }
-    return call;
+    String message = invalidField + " has an unpaired surrogate";
+    return () -> call.failCall(Responses.createFailure(FailureCode.INVALID_ARGUMENT, message));
   }
 
   /** Makes a single attempt of a call that the client makes by itself. */
@@ -123,7 +134,7 @@ final class Dispatcher {
         connection = router.selectConnection(call.getRequest(), connection, nowNanos);
       }
       connection.sendAttempt(call, ++lastCallId);
-      peakOpenCallCount = Math.max(peakOpenCallCount, countOpenCalls());
+      peakOpenCallCount = Math.max(peakOpenCallCount, countConcurrentCallers());
     } else if (call.isExpired(nowNanos)) {
       call.abandonCall(
           connection != null
@@ -245,6 +256,11 @@ final class Dispatcher {
     return nowNanos - coldUntilNanos < 0;
   }
 
+  private int countConcurrentCallers() {
+    int openCallCount = countOpenCalls();
+    return Math.max(Math.min(openCallCount, 1), openCallCount - overlappingPollCount);
+  }
+
   int countOpenCalls() {
     int count = 0;
     for (Connection connection : connections) {
@@ -276,7 +292,7 @@ final class Dispatcher {
     router.runTick(peakOpenCallCount, nowNanos);
     if (--ticksUntilMaintenance == 0) {
       maintainConnections(nowNanos);
-      peakOpenCallCount = countOpenCalls();
+      peakOpenCallCount = countConcurrentCallers();
       ticksUntilMaintenance = drawMaintenanceTicks();
     }
     dispatchWaiting();

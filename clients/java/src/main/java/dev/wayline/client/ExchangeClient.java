@@ -60,6 +60,24 @@ public final class ExchangeClient implements AutoCloseable {
     return startCall(request, /* isResumable= */ true, callback);
   }
 
+  /**
+   * Starts a task's {@code completion} and a long {@code poll} at its {@code idle_partition} in one
+   * batch, each as {@link #sendResumable} does, and returns the poll. The poll's wait ends if the
+   * completion takes over a second.
+   */
+  public Call sendWithPoll(
+      Request completion, Consumer<Reply> onCompleted, Request poll, Consumer<Reply> onPolled) {
+    return startWithPoll(completion, onCompleted, poll, onPolled).poll;
+  }
+
+  CompletionWithPoll startWithPoll(
+      Request completion, Consumer<Reply> onCompleted, Request poll, Consumer<Reply> onPolled) {
+    CompletionWithPoll calls =
+        new CompletionWithPoll(dispatcher, completion, onCompleted, poll, onPolled);
+    calls.startCalls();
+    return calls;
+  }
+
   RetryingCall startCall(Request request, boolean isResumable, Consumer<Reply> callback) {
     RetryingCall call =
         new RetryingCall(dispatcher, request, dispatcher.options.callTimeout, null, callback);

@@ -322,7 +322,13 @@ public final class WaylineClient implements AutoCloseable {
       Request request, boolean isResumable, Function<Reply, List<G>> grantFactory)
       throws InterruptedException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    RetryingCall call = startCall(request, isResumable, reply);
+    return awaitGrants(startCall(request, isResumable, reply), reply, grantFactory);
+  }
+
+  /** As {@link #requestGrants}, for a {@code call} that has started. */
+  <G extends Grant> Granted<G> awaitGrants(
+      RetryingCall call, CompletableFuture<Reply> reply, Function<Reply, List<G>> grantFactory)
+      throws InterruptedException {
     CompletableFuture<List<G>> grants = reply.thenApply(grantFactory);
     try {
       for (G grant : awaitResult(grants)) {
@@ -330,8 +336,7 @@ public final class WaylineClient implements AutoCloseable {
         grant.renewer.awaitResumption();
       }
     } catch (InterruptedException e) {
-      call.endWait();
-      openReturns.addReturn(grants.thenCompose(WaylineClient::abandonGrants));
+      abandonCall(call, grants);
       throw e;
     }
     List<G> validGrants = new ArrayList<>();
@@ -345,6 +350,12 @@ public final class WaylineClient implements AutoCloseable {
     return new Granted<>(reply.join(), validGrants);
   }
 
+  /** Ends the wait of {@code call}, and gives its {@code grants} back in the background. */
+  void abandonCall(RetryingCall call, CompletableFuture<? extends List<? extends Grant>> grants) {
+    call.endWait();
+    openReturns.addReturn(grants.thenCompose(WaylineClient::abandonGrants));
+  }
+
   private static CompletableFuture<?> abandonGrants(List<? extends Grant> grants) {
     return CompletableFuture.allOf(
         grants.stream().map(Grant::sendAbandonRequest).toArray(CompletableFuture<?>[]::new));
@@ -352,7 +363,10 @@ public final class WaylineClient implements AutoCloseable {
 
   private Reply awaitReply(Request request, boolean isResumable) throws InterruptedException {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    Call call = startCall(request, isResumable, reply);
+    return awaitReply(startCall(request, isResumable, reply), reply);
+  }
+
+  static Reply awaitReply(Call call, CompletableFuture<Reply> reply) throws InterruptedException {
     try {
       return awaitResult(reply);
     } catch (InterruptedException e) {

@@ -34,7 +34,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A named queue. It is created by its first enqueue, or by {@link #configure}. Thread-safe. */
 public final class WorkQueue {
@@ -49,6 +51,9 @@ public final class WorkQueue {
 
   /** Where this handle dequeues until a server names another partition. */
   private volatile int partition;
+
+  /** That of the last dequeue, or -1. */
+  private volatile int idlePartition = -1;
 
   WorkQueue(WaylineClient client, String name) {
     this.client = client;
@@ -104,12 +109,7 @@ public final class WorkQueue {
       throws InterruptedException {
     checkMaxMessages(maxMessages);
     int visibilityMillis = Durations.toTtlMillis("visibility", visibility);
-    DequeueRequest.Builder request =
-        DequeueRequest.newBuilder()
-            .setQueue(name)
-            .setMaxMessages(maxMessages)
-            .setVisibilityMs(visibilityMillis)
-            .setOwner(client.owner);
+    DequeueRequest.Builder request = newDequeue(maxMessages, visibilityMillis);
     LongWait longWait = new LongWait(client.getExchangeClient(), wait);
     int lateHintCount = 0;
     while (true) {
@@ -184,6 +184,54 @@ public final class WorkQueue {
       return outcome.map(unused -> granted.grants().stream().findFirst());
     } finally {
       message.renewer.stop();
+    }
+  }
+
+  /** Returns whether {@link #completeAndPoll} suits the last task better than a {@code next}. */
+  boolean hasIdleConsumers() {
+    return idlePartition >= 0;
+  }
+
+  /**
+   * Completes {@code task}, and returns the long poll that was sent with the completion, if any.
+   *
+   * @throws WaylineException unless the completion was applied
+   */
+  @Nullable OpenPoll completeAndPoll(
+      ReceivedMessage task, Completion completion, Duration visibility)
+      throws IOException, InterruptedException {
+    int visibilityMillis = Durations.toTtlMillis("visibility", visibility);
+    Request request = task.prepareCompletion(completion).getOrThrow().build();
+    if (!task.renewer.awaitResumption() || Thread.currentThread().isInterrupted()) {
+      task.completeWith(request).getOrThrow();
+      return null;
+    }
+    partition = idlePartition;
+    DequeueRequest.Builder dequeue =
+        newDequeue(1, visibilityMillis).setPartition(partition).setWaitMs(Limits.MAX_WAIT_MILLIS);
+    CompletableFuture<Reply> completed = new CompletableFuture<>();
+    CompletableFuture<Reply> polled = new CompletableFuture<>();
+    task.renewer.beginEnding();
+    CompletionWithPoll calls =
+        client
+            .getExchangeClient()
+            .startWithPoll(
+                request,
+                completed::complete,
+                Request.newBuilder().setDequeue(dequeue).build(),
+                polled::complete);
+    OpenPoll poll =
+        new OpenPoll(
+            client, calls.poll, polled, reply -> receiveDeliveries(reply, visibilityMillis));
+    try {
+      Reply reply = WaylineClient.awaitReply(calls.completion, completed);
+      task.recordEnd(reply.toOutcome().flatMap(ReceivedMessage::toCompletionOutcome)).getOrThrow();
+      return poll;
+    } catch (InterruptedException | RuntimeException e) {
+      poll.abandonMessages();
+      throw e;
+    } finally {
+      task.renewer.stop();
     }
   }
 
@@ -466,11 +514,20 @@ public final class WorkQueue {
     return results;
   }
 
+  private DequeueRequest.Builder newDequeue(int maxMessages, int visibilityMillis) {
+    return DequeueRequest.newBuilder()
+        .setQueue(name)
+        .setMaxMessages(maxMessages)
+        .setVisibilityMs(visibilityMillis)
+        .setOwner(client.owner);
+  }
+
   private List<ReceivedMessage> receiveDeliveries(Reply reply, int visibilityMillis) {
     DequeueResponse response = Responses.getDequeued(reply.response());
     if (response.hasHintPartition()) {
       partition = response.getHintPartition();
     }
+    idlePartition = response.hasIdlePartition() ? response.getIdlePartition() : -1;
     return response.getMessagesList().stream()
         .map(
             delivery ->

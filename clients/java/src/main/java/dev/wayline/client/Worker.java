@@ -160,6 +160,10 @@ public final class Worker implements AutoCloseable {
     if (message.peekRemainingTime().isEmpty()) {
       return Optional.empty();
     }
+    if (!stopping && message.isTask() && thread.threadQueue.hasIdleConsumers()) {
+      thread.openPoll = thread.threadQueue.completeAndPoll(message, completion, visibility);
+      return Optional.empty();
+    }
     if (!stopping) {
       long startNanos = System.nanoTime();
       Optional<ReceivedMessage> next =
@@ -211,6 +215,8 @@ public final class Worker implements AutoCloseable {
     /** Whether an ack should wait for the next message. A wait that finds none costs a write. */
     private boolean isQueueBusy;
 
+    private @Nullable OpenPoll openPoll;
+
     private volatile @Nullable HandlerCall currentCall;
 
     /** The message whose handler has returned, until its completion ends. */
@@ -242,6 +248,9 @@ public final class Worker implements AutoCloseable {
           LOGGER.log(Level.ERROR, "the worker of queue \"" + queue.getName() + "\" stops: " + e);
         }
         Worker.this.stop();
+      }
+      if (openPoll != null) {
+        openPoll.abandonMessages();
       }
       // The process may exit once the threads have ended.
       queue.client.openReturns.awaitReturns();
@@ -313,6 +322,11 @@ public final class Worker implements AutoCloseable {
     }
 
     private List<ReceivedMessage> dequeueMessage() throws InterruptedException {
+      OpenPoll poll = openPoll;
+      if (poll != null) {
+        openPoll = null;
+        return poll.awaitMessages();
+      }
       if (hasLastAttemptFailed) {
         hasLastAttemptFailed = false;
         Thread.sleep(failureBackoff.drawPause().toMillis());

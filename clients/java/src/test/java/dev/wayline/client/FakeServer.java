@@ -175,6 +175,10 @@ final class FakeServer extends WaylineGrpc.WaylineImplBase implements ServerInte
     handlers.put(operation, handler);
   }
 
+  void removeHandler(Request.OperationCase operation) {
+    handlers.remove(operation);
+  }
+
   OpenCall takeCall() throws InterruptedException {
     OpenCall call = openCalls.poll(30, TimeUnit.SECONDS);
     assertThat(call).as("a request within 30 s").isNotNull();

@@ -215,6 +215,55 @@ final class WorkerTest extends ClientTestBase {
   }
 
   @Test
+  void pollAtTheIdlePartitionIsSentWithTheCompletion() throws Exception {
+    List<FakeServer.OpenCall> calls = startCompletionWithPoll();
+    assertThat(calls.get(0).request().getComplete().hasNext()).isFalse();
+    assertThat(calls.get(1).request().getDequeue().getPartition()).isEqualTo(5);
+
+    calls.get(1).sendResponse(createDelivery("", 1, 60_000));
+    calls
+        .get(0)
+        .sendResponse(Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance()));
+
+    waitUntil(() -> !server.getRequests(ACK).isEmpty());
+    assertThat(server.getRequests(NACK)).isEmpty();
+  }
+
+  @Test
+  void pollEndsWhileItsCompletionIsStuck() throws Exception {
+    List<FakeServer.OpenCall> calls = startCompletionWithPoll();
+
+    waitUntil(() -> server.cancelledCallIds.contains(calls.get(1).request().getCallId()));
+
+    calls
+        .get(0)
+        .sendResponse(Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance()));
+  }
+
+  @Test
+  void messageOfThePollIsRefundedIfItsCompletionIsRefused() throws Exception {
+    List<FakeServer.OpenCall> calls = startCompletionWithPoll();
+
+    calls.get(1).sendResponse(createDelivery("", 1, 60_000));
+    calls.get(0).fail(FailureCode.INVALID_ARGUMENT);
+
+    waitUntil(
+        () ->
+            server.getRequests(NACK).stream().anyMatch(nack -> nack.getNack().getRefundAttempt()));
+    assertThat(server.getRequests(ACK)).isEmpty();
+  }
+
+  /** Returns the open completion and the open poll. */
+  private List<FakeServer.OpenCall> startCompletionWithPoll() throws Exception {
+    server.removeHandler(COMPLETE);
+    startWorker(message -> new Completion());
+    Response.Builder task = createDelivery("key", 1, 60_000);
+    task.getDequeueBuilder().setIdlePartition(5);
+    server.takeCall().sendResponse(task);
+    return List.of(server.takeCall(), server.takeCall());
+  }
+
+  @Test
   void returnAfterLocalExpiryIsNotCompleted() throws Exception {
     assertNotCompleted(
         message -> {

@@ -2,11 +2,10 @@ package dev.wayline.core.frontend;
 
 import com.google.common.util.concurrent.Runnables;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Reply;
-import java.util.function.Consumer;
 
 /** The public operation that delivers messages. */
 final class DequeueOperation {
@@ -58,15 +57,26 @@ final class DequeueOperation {
       int index,
       Command.Builder command,
       int requestHash) {
-    Consumer<Reply> respond =
-        clientRequest.respondWith(
-            (response, reply) -> response.setDequeue(PartitionCaller.toDequeueResponse(reply)));
+
     return new PartitionWindows.PendingCall() {
       @Override
       public void sendCommand(Runnable onEnd) {
-        Consumer<Reply> finish = respond.andThen(_ -> onEnd.run());
         caller.followRedirects(
-            clientRequest, queue, index, command, (_, _, reply) -> finish.accept(reply));
+            clientRequest,
+            queue,
+            index,
+            command,
+            (routes, _, reply) -> {
+              if (reply.hasFailure()) {
+                clientRequest.sendFailure(reply.getFailure());
+              } else {
+                clientRequest.sendResponse(
+                    Response.newBuilder()
+                        .setDequeue(
+                            PartitionCaller.toDequeueResponse(clientRequest, routes, reply)));
+              }
+              onEnd.run();
+            });
       }
 
       @Override

@@ -5,15 +5,12 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Receipt;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.queue.relay.PartitionLocality;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * call's outcome unknown, because only a retry can deliver them.
  */
 final class NextDequeue {
-  /**
-   * One in this many idle consumers goes to a partition of the server that it has called. More
-   * would drain the partitions of a server without clients faster than the coordinator refills
-   * them.
-   */
-  private static final int MIGRATION_DIVISOR = 4;
 
   private final ClientRequest clientRequest;
   private final QueueRoutes queue;
@@ -58,7 +49,7 @@ final class NextDequeue {
     this.dequeue =
         Validation.checkDequeue(next.getMaxMessages(), next.getVisibilityMs(), next.getOwner())
             .setIsNext(true)
-            .setSelector(drawSelector());
+            .setSelector(PartitionCaller.drawSelector(clientRequest, queue, partitionRoot));
   }
 
   /** Sends the call's only command, which is prepared, and if possible the dequeue with it. */
@@ -95,24 +86,8 @@ final class NextDequeue {
       // Nothing is recorded, so another attempt may have taken messages, or may take them later.
       clientRequest.sendFailure(Outcomes.toUnknown(reply.getFailure()));
     } else {
-      onMessages.accept(PartitionCaller.toDequeueResponse(reply));
+      onMessages.accept(PartitionCaller.toDequeueResponse(clientRequest, queue, reply));
     }
-  }
-
-  /**
-   * Chooses where the consumer waits if the partition has no message. A random choice spreads idle
-   * consumers without feedback, so it cannot oscillate.
-   */
-  private int drawSelector() {
-    Storage storage = clientRequest.getStorage();
-    RandomGenerator random = storage.loop().getRandom();
-
-    String address =
-        random.nextInt(MIGRATION_DIVISOR) == 0
-            ? storage.config().address()
-            : clientRequest.getSender().getOwnerAddress(partitionRoot);
-    return PartitionLocality.computeSelector(
-        clientRequest.getSender(), queue, address, random.nextLong());
   }
 
   private static boolean isRefusedAsEarly(Reply result) {

@@ -5,18 +5,28 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.queue.relay.PartitionLocality;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Sends a request's commands to partitions, and follows their redirects. */
 final class PartitionCaller {
   // Each step of a request needs its own record, also when several steps meet in one root.
   private static final long SHARD_SALT = 1L << 62;
   private static final long NEXT_SALT = 1L << 61;
+
+  /**
+   * One in this many idle consumers goes to a partition of the server that it has called. More
+   * would drain the partitions of a server without clients faster than the coordinator refills
+   * them.
+   */
+  private static final int MIGRATION_DIVISOR = 4;
 
   private final QueueDirectory directory;
 
@@ -115,14 +125,41 @@ final class PartitionCaller {
         });
   }
 
-  static DequeueResponse toDequeueResponse(Reply reply) {
+  static DequeueResponse toDequeueResponse(
+      ClientRequest clientRequest, QueueRoutes queue, Reply reply) {
     Outcome outcome = reply.getOutcome();
     if (outcome.hasRedirectPartition()) {
       return DequeueResponse.newBuilder().setHintPartition(outcome.getRedirectPartition()).build();
     }
-    return outcome.getHasWithheldMessages()
-        ? DequeueResponse.newBuilder().setHasWithheldMessages(true).build()
-        : reply.getDeliveries();
+    if (outcome.getHasWithheldMessages()) {
+      return DequeueResponse.newBuilder().setHasWithheldMessages(true).build();
+    }
+    DequeueResponse response = reply.getDeliveries();
+    if (!response.hasIdlePartition()) {
+      return response;
+    }
+    // The partition has named itself, since it does not know which server the client calls.
+    int index = response.getIdlePartition();
+    int selector = drawSelector(clientRequest, queue, queue.getRoot(index));
+    int partitionCount = Math.max(queue.entry().getPartitionCount(), index + 1);
+    return response.toBuilder()
+        .setIdlePartition(queue.selectIndex(partitionCount, selector, ""))
+        .build();
+  }
+
+  /**
+   * Chooses where a consumer of {@code partitionRoot} waits if that has no message. A random choice
+   * spreads idle consumers without feedback, so it cannot oscillate.
+   */
+  static int drawSelector(ClientRequest clientRequest, QueueRoutes queue, RootId partitionRoot) {
+    Storage storage = clientRequest.getStorage();
+    RandomGenerator random = storage.loop().getRandom();
+    String address =
+        random.nextInt(MIGRATION_DIVISOR) == 0
+            ? storage.config().address()
+            : clientRequest.getSender().getOwnerAddress(partitionRoot);
+    return PartitionLocality.computeSelector(
+        clientRequest.getSender(), queue, address, random.nextLong());
   }
 
   /** As {@link #sendCommand}, with a record of its own for each {@code stepIndex}. */

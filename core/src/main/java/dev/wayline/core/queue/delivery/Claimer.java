@@ -223,9 +223,12 @@ public final class Claimer {
           root.getDeliveryNonce(),
           row.grant.isDurable() ? deadlineMillis : 0);
     }
+    boolean hasIdleWorkers =
+        Iterables.any(rows, DeliveryRow::isTask) && listener.hasSpareConsumers();
+    // A `next` is then empty, unless it can share its completion's commit.
     Outcome outcome =
         ClaimRules.encodeDeliveries(rows)
-            .setSkipsNext(shouldSkipNext(rows))
+            .setSkipsNext(hasIdleWorkers && Iterables.all(rows, row -> row.grant.isDurable()))
             .setHasQueueDigests(true)
             .build();
     DequeueReply reply =
@@ -237,6 +240,7 @@ public final class Claimer {
       deliveries.markChanged(row);
       reply.addDelivery(row, grant);
     }
+    reply.hasIdleWorkers = hasIdleWorkers;
     reply.sendAfterCommit();
     acquirer.recordDemand(dequeue, rows);
     return outcome;
@@ -245,17 +249,5 @@ public final class Claimer {
   /** Below feature level 4, a plain message's nonce is its token, which 0.4.0 does not read. */
   private long drawPlainToken() {
     return root.getDeliveryNonce() != 0 ? 0 : root.getRandom().nextLong(1, 1L << 49);
-  }
-
-  /** A {@code next} is empty among idle consumers, unless it can share its completion's commit. */
-  private boolean shouldSkipNext(List<DeliveryRow> rows) {
-    boolean hasTask = false;
-    for (DeliveryRow row : rows) {
-      if (!row.grant.isDurable()) {
-        return false;
-      }
-      hasTask |= row.isTask();
-    }
-    return hasTask && listener.hasSpareConsumers();
   }
 }

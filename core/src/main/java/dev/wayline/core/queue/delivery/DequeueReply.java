@@ -59,6 +59,9 @@ final class DequeueReply {
   /** The commit and each read. */
   private int pendingCount = 1;
 
+  /** Whether the response gets an {@code idle_partition}. */
+  boolean hasIdleWorkers;
+
   DequeueReply(
       Partition partition,
       KeyClient keys,
@@ -277,6 +280,9 @@ final class DequeueReply {
       forEachUnsent(row -> table.setState(row, DeliveryState.SENT));
       DequeueResponse.Builder response = DequeueResponse.newBuilder();
       deliveries.forEach(response::addMessages);
+      if (hasIdleWorkers) {
+        response.setIdlePartition(partition.getIndex());
+      }
       partition.effects.sendReply(call, partition.newReply(call).setDeliveries(response).build());
     }
   }

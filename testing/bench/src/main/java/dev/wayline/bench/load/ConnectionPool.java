@@ -20,10 +20,12 @@ public final class ConnectionPool implements AutoCloseable {
   private static final int CONNECT_CONCURRENCY = 64;
 
   private final Generator generator;
+  private final Protocol protocol;
   private final List<ExchangeClient> clients = new ArrayList<>();
 
   public ConnectionPool(Generator generator, List<String> endpoints, ConnectionPlan plan) {
     this.generator = generator;
+    this.protocol = plan.protocol();
     ClientOptions.Builder options =
         generator.credentials.createClientOptions(endpoints).setEventLoops(generator.eventLoops);
     int clientCount = plan.countClients(endpoints.size());
@@ -61,7 +63,9 @@ public final class ConnectionPool implements AutoCloseable {
   /** Returns a function from any client index to the session of that client's connection. */
   IntFunction<Session> createSessions(Measurements measurements) {
     List<Session> sessions =
-        clients.stream().map(client -> new Session(generator, measurements, client)).toList();
+        clients.stream()
+            .map(client -> new Session(generator, measurements, client, protocol))
+            .toList();
     return index -> sessions.get(Math.floorMod(index, sessions.size()));
   }
 

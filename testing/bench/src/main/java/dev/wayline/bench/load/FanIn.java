@@ -46,7 +46,8 @@ public final class FanIn implements AutoCloseable {
                 .createClientOptions(endpoints)
                 .setEventLoops(generator.eventLoops)
                 .build());
-    session = new Session(generator, new Measurements(Window.EMPTY, counters), client);
+    session =
+        new Session(generator, new Measurements(Window.EMPTY, counters), client, Protocol.GRPC);
     if (generator.group.isCoordinator()) {
       var creation = CreateGroupRequest.newBuilder().setGroup(getName());
       creation

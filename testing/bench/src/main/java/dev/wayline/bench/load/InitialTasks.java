@@ -34,7 +34,8 @@ public final class InitialTasks {
                 .createClientOptions(endpoints)
                 .setEventLoops(generator.eventLoops)
                 .build())) {
-      Session session = new Session(generator, new Measurements(Window.EMPTY, counters), client);
+      Session session =
+          new Session(generator, new Measurements(Window.EMPTY, counters), client, Protocol.GRPC);
       for (int count = generator.workload.initialTasks(); count > 0; count -= batchSize) {
         Request request = createEnqueue(generator, Math.min(count, batchSize), random);
         if (generator.group.isCoordinator()) {

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.Reply;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,19 @@ final class QueueReader {
   private final boolean endsConcurrently;
 
   private @Nullable Batch nextBatch;
+  private @Nullable OpenPoll openPoll;
+  private OptionalInt idlePartition = OptionalInt.empty();
+
+  /** A dequeue that was sent with a completion. */
+  private static final class OpenPoll {
+    final long startMicros;
+    @Nullable Reply reply;
+    Consumer<Reply> onReply = result -> reply = result;
+
+    OpenPoll(long startMicros) {
+      this.startMicros = startMicros;
+    }
+  }
 
   /**
    * The {@code messages} that {@code reply} has delivered, to a call begun at {@code startMicros}.
@@ -72,7 +86,7 @@ final class QueueReader {
    * Runs {@code onEnd} once the client must stop and has no delivered message left.
    */
   void consumeBatches(BiConsumer<Batch, Runnable> handler, Runnable onEnd) {
-    if (nextBatch == null && stop.isRaised()) {
+    if (nextBatch == null && openPoll == null && stop.isRaised()) {
       onEnd.run();
     } else {
       consumeBatch(Requests.LONG_POLL_MILLIS, handler, () -> consumeBatches(handler, onEnd));
@@ -90,10 +104,10 @@ final class QueueReader {
       handler.accept(retained, onEnd);
       return;
     }
-    long startMicros = generator.clock.getMicros();
-    session.startLongPoll(
-        Request.newBuilder().setDequeue(dequeue.setWaitMs(waitMillis)).build(),
-        stop,
+    OpenPoll poll = openPoll;
+    openPoll = null;
+    long startMicros = poll == null ? generator.clock.getMicros() : poll.startMicros;
+    Consumer<Reply> onReply =
         reply -> {
           Batch batch = readBatch(reply.response().getDequeue(), reply, startMicros);
           if (batch.messages.isEmpty()) {
@@ -101,7 +115,18 @@ final class QueueReader {
           } else {
             handler.accept(batch, onEnd);
           }
-        });
+        };
+    if (poll == null) {
+      session.startLongPoll(createPoll(waitMillis), stop, onReply);
+    } else if (poll.reply == null) {
+      poll.onReply = onReply;
+    } else {
+      onReply.accept(poll.reply);
+    }
+  }
+
+  private Request createPoll(int waitMillis) {
+    return Request.newBuilder().setDequeue(dequeue.setWaitMs(waitMillis)).build();
   }
 
   void acknowledgeBatch(Batch batch, Runnable onEnd) {
@@ -143,21 +168,34 @@ final class QueueReader {
       String stagedSha256,
       Consumer<Reply> callback) {
     complete.setQueue(getQueue()).setReceipt(task.getReceipt());
-    if (requestsNext()) {
-      complete.setNext(next);
-    }
     long startMicros = generator.clock.getMicros();
-    session.startComplete(
-        Request.newBuilder().setComplete(complete).build(),
-        task,
-        stagedSha256,
+    Consumer<Reply> onCompleted =
         reply -> {
           if (reply.response().hasComplete()) {
             generator.lastCompletionMicros.accumulate(startMicros);
           }
           retainBatch(readBatch(reply.response().getComplete().getNext(), reply, startMicros));
           callback.accept(reply);
-        });
+        };
+    if (requestsNext() && idlePartition.isPresent() && session.protocol == Protocol.GRPC) {
+      OpenPoll poll = new OpenPoll(startMicros);
+      openPoll = poll;
+      dequeue.setPartition(idlePartition.getAsInt());
+      session.startCompleteWithPoll(
+          Request.newBuilder().setComplete(complete).build(),
+          task,
+          stagedSha256,
+          onCompleted,
+          createPoll(Requests.LONG_POLL_MILLIS),
+          stop,
+          reply -> poll.onReply.accept(reply));
+      return;
+    }
+    if (requestsNext()) {
+      complete.setNext(next);
+    }
+    session.startComplete(
+        Request.newBuilder().setComplete(complete).build(), task, stagedSha256, onCompleted);
   }
 
   private boolean requestsNext() {
@@ -168,6 +206,10 @@ final class QueueReader {
     if (response.hasHintPartition()) {
       dequeue.setPartition(response.getHintPartition());
     }
+    idlePartition =
+        response.hasIdlePartition()
+            ? OptionalInt.of(response.getIdlePartition())
+            : OptionalInt.empty();
     return new Batch(response.getMessagesList(), reply, startMicros);
   }
 

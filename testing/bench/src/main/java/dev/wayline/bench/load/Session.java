@@ -47,6 +47,8 @@ final class Session {
           List.of(Request.OperationCase.values()),
           operation -> operation.name().toLowerCase(Locale.ROOT));
 
+  final Protocol protocol;
+
   private final Generator generator;
   private final Measurements measurements;
   private final ExchangeClient client;
@@ -56,7 +58,9 @@ final class Session {
     Reply runTransfer() throws IOException, InterruptedException;
   }
 
-  Session(Generator generator, Measurements measurements, ExchangeClient client) {
+  Session(
+      Generator generator, Measurements measurements, ExchangeClient client, Protocol protocol) {
+    this.protocol = protocol;
     this.generator = generator;
     this.measurements = measurements;
     this.client = client;
@@ -78,8 +82,12 @@ final class Session {
 
     @CanIgnoreReturnValue
     Call sendCall(Consumer<Reply> callback) {
-      call = sendRequest(request, reply -> runGuarded(() -> callback.accept(endCall(reply))));
+      call = sendRequest(request, wrapCallback(callback));
       return this;
+    }
+
+    Consumer<Reply> wrapCallback(Consumer<Reply> callback) {
+      return reply -> runGuarded(() -> callback.accept(endCall(reply)));
     }
 
     @Override
@@ -173,6 +181,31 @@ final class Session {
   void startComplete(Request request, Delivery task, String sha256, Consumer<Reply> callback) {
     new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256))
         .sendCall(callback);
+  }
+
+  /** Both {@link #startComplete} and {@link #startLongPoll}, in one batch. */
+  void startCompleteWithPoll(
+      Request request,
+      Delivery task,
+      String sha256,
+      Consumer<Reply> onCompleted,
+      Request poll,
+      StopSignal stop,
+      Consumer<Reply> onPolled) {
+    RecordedCall completion =
+        new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256));
+    RecordedCall dequeue = new RecordedCall(poll, recorder.begin(poll));
+    dequeue.call =
+        client.sendWithPoll(
+            request,
+            completion.wrapCallback(onCompleted),
+            poll,
+            dequeue.wrapCallback(
+                reply -> {
+                  stop.removeCall(dequeue);
+                  onPolled.accept(reply);
+                }));
+    stop.addCall(dequeue);
   }
 
   /** Call this on the event loop. */
