@@ -17,6 +17,7 @@ import io.netty.buffer.ByteBufOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class JsonPrinter {
   private static final Map<Descriptor, ImmutableList<Field>> FIELDS_BY_TYPE =
       new ConcurrentHashMap<>();
 
+  private final byte[] encoding;
   private final CodedInputStream input;
   private final JsonGenerator output;
 
@@ -52,8 +54,9 @@ public final class JsonPrinter {
       @Nullable SerializedString zeroValue,
       ImmutableList<Field> children) {}
 
-  private JsonPrinter(CodedInputStream input, JsonGenerator output) {
-    this.input = input;
+  private JsonPrinter(byte[] encoding, JsonGenerator output) {
+    this.encoding = encoding;
+    this.input = CodedInputStream.newInstance(encoding);
     this.output = output;
   }
 
@@ -62,7 +65,7 @@ public final class JsonPrinter {
     ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer(encoding.length / 3 * 5 + 512);
     try (JsonGenerator output =
         FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(buffer))) {
-      new JsonPrinter(CodedInputStream.newInstance(encoding), output)
+      new JsonPrinter(encoding, output)
           .writeMessage(
               FIELDS_BY_TYPE.computeIfAbsent(
                   message.getDescriptorForType(), JsonPrinter::listFields),
@@ -152,15 +155,25 @@ public final class JsonPrinter {
                   .findValueByNumberCreatingIfUnknown(input.readEnum())
                   .getName());
       case STRING -> {
-        byte[] text = input.readByteArray();
-        output.writeUTF8String(text, 0, text.length);
+        int byteCount = input.readRawVarint32();
+        output.writeUTF8String(encoding, skipValue(byteCount), byteCount);
       }
       case BYTES -> {
-        byte[] text = Base64.getEncoder().encode(input.readByteArray());
+        int byteCount = input.readRawVarint32();
+        byte[] text =
+            Base64.getEncoder()
+                .encode(ByteBuffer.wrap(encoding, skipValue(byteCount), byteCount))
+                .array();
         output.writeRawUTF8String(text, 0, text.length);
       }
       default -> throw new IllegalStateException(field.descriptor + " has the type " + field.type);
     }
+  }
+
+  /** Passes over {@code byteCount} bytes, and returns their offset in {@link #encoding}. */
+  private int skipValue(int byteCount) throws IOException {
+    input.skipRawBytes(byteCount);
+    return input.getTotalBytesRead() - byteCount;
   }
 
   private static ImmutableList<Field> listFields(Descriptor type) {

@@ -23,9 +23,11 @@ import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.http.FieldValues.InvalidFieldException;
 import dev.wayline.server.security.RefusedException;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
@@ -42,6 +44,9 @@ final class RequestParser {
   private static final int MAX_STRING_LENGTH = Limits.MAX_UNSTREAMED_STATE_BYTES * 3 / 2;
 
   private static final int FIELDS_PER_RESERVATION = 16;
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
   private static final FieldDescriptor REDRIVE_IDS =
       RedriveQueueRequest.getDescriptor()
@@ -232,7 +237,7 @@ final class RequestParser {
       return null;
     }
     int start = (int) input.currentTokenLocation().getByteOffset() + 1;
-    int length = Unpooled.wrappedBuffer(body).indexOf(start, body.length, (byte) '"') - start;
+    int length = findQuote(start) - start;
     if (length < 0 || length > MAX_STRING_LENGTH) {
       return null;
     }
@@ -244,6 +249,24 @@ final class RequestParser {
       hasOnlyPlainBase64 = false;
       return null;
     }
+  }
+
+  /**
+   * Returns the index of the first quotation mark from {@code start}, or -1. It tests 8 at once.
+   */
+  private int findQuote(int start) {
+    int index = start;
+    while (index + Long.BYTES <= body.length) {
+      long differences = (long) LONG_VIEW.get(body, index) ^ (EACH_BYTE * '"');
+      if (((differences - EACH_BYTE) & ~differences & (EACH_BYTE << 7)) != 0) {
+        break;
+      }
+      index += Long.BYTES;
+    }
+    while (index < body.length && body[index] != '"') {
+      index++;
+    }
+    return index < body.length ? index : -1;
   }
 
   private void checkToken(FieldDescriptor field, JsonToken expectedToken, String description)
