@@ -10,10 +10,8 @@ import dev.wayline.api.v1.RoutingTable;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerLocator {
   private static final int MAX_RECEIPT_COUNT = 16_384;
-  private static final int MAX_QUEUE_COUNT = 1024;
 
   /** With fewer partitions for each server, their loads would differ too much. */
   private static final int MIN_PARTITIONS_PER_SERVER = 2;
 
   /** Receipts are opaque, so each one's position is recorded at its delivery. Oldest first. */
   private final Map<String, Long> receiptPositions = new LinkedHashMap<>();
-
-  /** The queues whose partition 0 has delivered to this client. Oldest first. */
-  private final Set<String> servingQueues = new LinkedHashSet<>();
 
   private RoutingTable table = RoutingTable.getDefaultInstance();
 
@@ -77,24 +71,14 @@ final class OwnerLocator {
     return partitionCount;
   }
 
-  /**
-   * Every client of a new queue starts there, and one server cannot take all their calls. It can
-   * take those of the consumers that it is serving.
-   */
-  private boolean isForFirstPartition(Request request) {
+  /** Every client of a new queue starts there, and one server cannot take all their calls. */
+  private static boolean isForFirstPartition(Request request) {
     return request.hasDequeue()
         ? request.getDequeue().getPartition() == 0
-            && !servingQueues.contains(request.getDequeue().getQueue())
         : request.getEnqueue().getPartitionCount() == 1 && !request.getEnqueue().hasPartition();
   }
 
   void recordReceipts(Request request, Response response) {
-    if (request.getDequeue().getPartition() == 0 && response.getDequeue().getMessagesCount() > 0) {
-      servingQueues.add(request.getDequeue().getQueue());
-      if (servingQueues.size() > MAX_QUEUE_COUNT) {
-        servingQueues.remove(servingQueues.iterator().next());
-      }
-    }
     for (Delivery delivery : Responses.getDequeued(response).getMessagesList()) {
       Long position =
           delivery.getKey().isEmpty()

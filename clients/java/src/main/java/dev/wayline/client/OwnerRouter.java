@@ -19,8 +19,6 @@ final class OwnerRouter {
   private static final int ACTIVE_TICKS = 40;
   private static final long MAX_TABLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int CALLS_PER_REFRESH = 100;
-  private static final int RATE_WINDOW_SECONDS = 4;
-  private static final int RATE_WINDOW_TICKS = RATE_WINDOW_SECONDS * 1000 / Dispatcher.TICK_MILLIS;
 
   private final Dispatcher dispatcher;
   private final List<Endpoint> endpoints;
@@ -30,8 +28,6 @@ final class OwnerRouter {
   private final int minOpenCallCount;
 
   private int remainingActiveTicks;
-  private int windowTickCount;
-  private int windowCallCount;
   private int callCountSinceRefresh;
   private long refreshedNanos = System.nanoTime();
 
@@ -51,7 +47,6 @@ final class OwnerRouter {
 
   /** Returns the connection to the owner of {@code request}, or else {@code fallback}. */
   Connection selectConnection(Request request, Connection fallback, long nowNanos) {
-    windowCallCount++;
     if (remainingActiveTicks == 0) {
       return fallback;
     }
@@ -82,7 +77,7 @@ final class OwnerRouter {
   void runTick(int openCallCount, long nowNanos) {
     // The load generator's own transport stands for HTTP clients, which do not route.
     boolean canRoute = endpoints.size() > 1 && dispatcher.options.channelFactory == null;
-    if (canRoute && (hasHighCallRate() || openCallCount >= minOpenCallCount)) {
+    if (canRoute && openCallCount >= minOpenCallCount) {
       remainingActiveTicks = ACTIVE_TICKS;
     } else if (remainingActiveTicks == 0 || --remainingActiveTicks == 0) {
       return;
@@ -109,19 +104,6 @@ final class OwnerRouter {
       }
       isSource = false;
     }
-  }
-
-  /**
-   * A consumer has one call open, but makes enough of them to repay a handshake within a minute.
-   */
-  private boolean hasHighCallRate() {
-    if (++windowTickCount < RATE_WINDOW_TICKS) {
-      return false;
-    }
-    boolean isHigh = windowCallCount >= RATE_WINDOW_SECONDS * endpoints.size();
-    windowTickCount = 0;
-    windowCallCount = 0;
-    return isHigh;
   }
 
   private void requestTable(Connection connection, boolean isSource) {

@@ -3,14 +3,10 @@ package dev.wayline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.Delivery;
-import dev.wayline.api.v1.DequeueRequest;
-import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Request;
-import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.RoutingTable;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,22 +44,6 @@ final class OwnerLocatorTest {
     for (int index = 0; index < 10; index++) {
       assertThat(locator.localizeCount(newEnqueue("job/" + index).build(), 5)).isEqualTo(5);
     }
-  }
-
-  @Test
-  void dequeueOfPartition0HasAnOwnerOnceItHasDelivered() {
-    Request dequeue =
-        Request.newBuilder()
-            .setDequeue(DequeueRequest.newBuilder().setQueue("events").setPartition(0))
-            .build();
-    DequeueResponse.Builder result = DequeueResponse.newBuilder();
-
-    locator.recordReceipts(dequeue, Response.newBuilder().setDequeue(result).build());
-    assertThat(locator.findOwner(dequeue)).isZero();
-
-    result.addMessages(Delivery.newBuilder().setReceipt("receipt"));
-    locator.recordReceipts(dequeue, Response.newBuilder().setDequeue(result).build());
-    assertThat(locator.findOwner(dequeue)).isPositive();
   }
 
   private static EnqueueRequest.Builder newEnqueue(String key) {

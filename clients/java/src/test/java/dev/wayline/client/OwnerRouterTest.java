@@ -59,14 +59,6 @@ final class OwnerRouterTest extends ClientTestBase {
   }
 
   @Test
-  void clientWithOneOpenCallRoutesAtAHighRate() throws Exception {
-    client = createFailoverClient().getExchangeClient();
-    assertThat(isServedBy(server)).isTrue();
-
-    waitUntil(() -> isServedBy(standby));
-  }
-
-  @Test
   void retryIsNotRouted() throws Exception {
     standby.setHandler(ACQUIRE, request -> createFailure(FailureCode.UNAVAILABLE));
     server.setHandler(ACQUIRE, request -> createGrant(1_000));
