@@ -15,6 +15,9 @@ final class CompletionWithPoll {
   /** A worker whose completion is stuck must leave the tasks to the others. */
   private static final long MAX_OVERLAP_MILLIS = 1000;
 
+  /** An ended poll costs a further call, which must not add to a lasting overload. */
+  private static final long SUSPENSION_SECONDS = 30;
+
   final RetryingCall completion;
   final RetryingCall poll;
 
@@ -47,7 +50,13 @@ final class CompletionWithPoll {
   private void beginOverlap() {
     dispatcher.overlappingPollCount++;
     overlapTimer =
-        dispatcher.loop.schedule(poll::endWait, MAX_OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
+        dispatcher.loop.schedule(this::endPoll, MAX_OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void endPoll() {
+    dispatcher.overlapResumeNanos =
+        System.nanoTime() + TimeUnit.SECONDS.toNanos(SUSPENSION_SECONDS);
+    poll.endWait();
   }
 
   private void endOverlap() {

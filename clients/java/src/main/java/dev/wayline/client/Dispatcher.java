@@ -47,6 +47,9 @@ final class Dispatcher {
   /** The polls whose completions are open too. They do not make a client busy. */
   int overlappingPollCount;
 
+  /** Until this time, completions go without polls. Any thread may read it. */
+  volatile long overlapResumeNanos = System.nanoTime();
+
   /** The preferred endpoint, then the others in an order that spreads the clients' failovers. */
   private final List<Endpoint> endpoints;
 

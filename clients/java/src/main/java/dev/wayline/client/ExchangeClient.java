@@ -70,6 +70,11 @@ public final class ExchangeClient implements AutoCloseable {
     return startWithPoll(completion, onCompleted, poll, onPolled).poll;
   }
 
+  /** Returns false for 30 s after {@link #sendWithPoll} has had to end a poll. */
+  public boolean shouldSendWithPoll() {
+    return System.nanoTime() - dispatcher.overlapResumeNanos >= 0;
+  }
+
   CompletionWithPoll startWithPoll(
       Request completion, Consumer<Reply> onCompleted, Request poll, Consumer<Reply> onPolled) {
     CompletionWithPoll calls =

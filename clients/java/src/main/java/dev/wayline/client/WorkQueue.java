@@ -188,8 +188,8 @@ public final class WorkQueue {
   }
 
   /** Returns whether {@link #completeAndPoll} suits the last task better than a {@code next}. */
-  boolean hasIdleConsumers() {
-    return idlePartition >= 0;
+  boolean shouldCompleteAndPoll() {
+    return idlePartition >= 0 && client.getExchangeClient().shouldSendWithPoll();
   }
 
   /**

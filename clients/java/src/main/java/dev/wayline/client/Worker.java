@@ -160,7 +160,7 @@ public final class Worker implements AutoCloseable {
     if (message.peekRemainingTime().isEmpty()) {
       return Optional.empty();
     }
-    if (!stopping && message.isTask() && thread.threadQueue.hasIdleConsumers()) {
+    if (!stopping && message.isTask() && thread.threadQueue.shouldCompleteAndPoll()) {
       thread.openPoll = thread.threadQueue.completeAndPoll(message, completion, visibility);
       return Optional.empty();
     }

@@ -230,7 +230,7 @@ final class WorkerTest extends ClientTestBase {
   }
 
   @Test
-  void pollEndsWhileItsCompletionIsStuck() throws Exception {
+  void pollEndsWhileItsCompletionIsStuckAndTheNextCompletionHasNone() throws Exception {
     List<FakeServer.OpenCall> calls = startCompletionWithPoll();
 
     waitUntil(() -> server.cancelledCallIds.contains(calls.get(1).request().getCallId()));
@@ -238,6 +238,11 @@ final class WorkerTest extends ClientTestBase {
     calls
         .get(0)
         .sendResponse(Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance()));
+    server.takeCall().sendResponse(createTaskAmongIdleConsumers());
+    FakeServer.OpenCall completion = server.takeCall();
+    completion.sendResponse(
+        Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance()));
+    assertThat(completion.request().getComplete().hasNext()).isTrue();
   }
 
   @Test
@@ -257,10 +262,14 @@ final class WorkerTest extends ClientTestBase {
   private List<FakeServer.OpenCall> startCompletionWithPoll() throws Exception {
     server.removeHandler(COMPLETE);
     startWorker(message -> new Completion());
+    server.takeCall().sendResponse(createTaskAmongIdleConsumers());
+    return List.of(server.takeCall(), server.takeCall());
+  }
+
+  private static Response.Builder createTaskAmongIdleConsumers() {
     Response.Builder task = createDelivery("key", 1, 60_000);
     task.getDequeueBuilder().setIdlePartition(5);
-    server.takeCall().sendResponse(task);
-    return List.of(server.takeCall(), server.takeCall());
+    return task;
   }
 
   @Test

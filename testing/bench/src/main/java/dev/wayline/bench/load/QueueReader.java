@@ -177,7 +177,7 @@ final class QueueReader {
           retainBatch(readBatch(reply.response().getComplete().getNext(), reply, startMicros));
           callback.accept(reply);
         };
-    if (requestsNext() && idlePartition.isPresent() && session.protocol == Protocol.GRPC) {
+    if (requestsNext() && idlePartition.isPresent() && session.shouldSendWithPoll()) {
       OpenPoll poll = new OpenPoll(startMicros);
       openPoll = poll;
       dequeue.setPartition(idlePartition.getAsInt());

@@ -47,7 +47,7 @@ final class Session {
           List.of(Request.OperationCase.values()),
           operation -> operation.name().toLowerCase(Locale.ROOT));
 
-  final Protocol protocol;
+  private final Protocol protocol;
 
   private final Generator generator;
   private final Measurements measurements;
@@ -181,6 +181,11 @@ final class Session {
   void startComplete(Request request, Delivery task, String sha256, Consumer<Reply> callback) {
     new RecordedCall(request, recorder.beginStagedComplete(request, task, sha256))
         .sendCall(callback);
+  }
+
+  /** With HTTP, the poll would need a second socket. */
+  boolean shouldSendWithPoll() {
+    return protocol == Protocol.GRPC && client.shouldSendWithPoll();
   }
 
   /** Both {@link #startComplete} and {@link #startLongPoll}, in one batch. */
