@@ -1,0 +1,54 @@
+# The CPU time between a client's frame and its root
+
+- Date: 2027-01-10
+- Summary: Decoding, the frontend and routing take 18% of a cycle, no method over 1.5%. Fewer copies saved 12% of the allocation and about 2% of the time; sockets and TLS cost as much again.
+
+## Method
+
+`peak` in `packed` at a fifth of its size: three servers of one core, 16 shards, 6,000 TLS connections, `--enqueue-batch 1000`, 1,600 cycles/s. async-profiler sampled CPU time for 28 s, and then allocation.
+**These are diagnoses on a shared machine, one run each.** Unchanged code took 1.38 ms a cycle there, against 0.84 on a quiet fleet. So stages are compared with a reference that the changes do not touch: the
+samples in encoding and writing roots, segments and chunks, without MD5. Two runs of the same path differed by 3% in that ratio. Compiler threads are left out; they had 15% of all samples after 55 s.
+
+## Profile
+
+| Stage | Share | Largest parts |
+|---|--:|---|
+| Reading a call | 9% | BoringSSL 2.5, `recv` 2.1, Netty's pipeline and buffers 3.5, HTTP/2 0.8 |
+| Decoding, the gateway and building responses | 9% | Parsing 1.5, encoding responses 0.9 |
+| Frontend | 7% | Follow-ups 1.3, fingerprints 0.8, SHA-256 of states 0.7, receipts 0.6 |
+| Routing and admission | 1.5% | |
+| Sending a response | 8% | `send` 4.0, TLS 1.9 |
+| Peer links | 15% | Mostly wake-ups and system calls of each tick, whatever the number of forwards |
+
+With HTTP, parsing JSON takes 6.6% and printing it 2.6%; reflection is 1.9 of the former.
+
+## Roofline
+
+A cycle has 11.3 KB of payload. Copying it once, and hashing the state, takes 12 µs. Its 2.8 calls need 2.8 reads and writes of a TLS socket, and the kernel and BoringSSL take 9.6% for those: 80 µs of 840.
+That is the floor of this part, about 90 µs, unless there are [fewer calls](../decisions/fewer-calls.md). The five stages before the peer links took 290 µs, and take about 260 now.
+
+## Changes
+
+| Commit | Own gain |
+|---|---|
+| c65f9305, "Parse payloads in place, and do less for each call" | Allocation 204 → 180 KB a cycle. Decoding and frontend 0.70 → 0.59 of the reference; all 6.25 → 6.10. Raw: 1.384 → 1.368 ms, side by side |
+| 67036f88, "Send a next dequeue inside its completion or acknowledgement" | Measured only together with routing by call rate: peer links 0.96 → 0.80, all 6.10 → 5.77. By the forwards that each removes, about half is its own |
+| "Copy and scan JSON payloads less" | Not measured. The search and the copies that it replaces had 0.7% of the HTTP profile, and about 2% of its allocation |
+
+A request's byte strings are now slices of its frame. One that a root keeps is copied unless it fills three quarters of the frame, so that a client cannot make a small state hold a large frame.
+An inline state is copied once or twice before its root, and a follow-up three times: into the frame's array, its batch and the command.
+
+## Not built
+
+| Idea | Its share of the profile |
+|---|--:|
+| Hand-written codecs and plain objects for the three frequent commands | At most half of 16%. Commands are protobuf messages in every rule and on the peer links, and a second form would be a second path |
+| An own HTTP/2 layer | 1.2% |
+| Fingerprints from the frame's bytes | 0.8%. They must equal those of 0.4.0, which hashes the canonical encoding |
+| Forwards that stay encoded | 3.4% of parsing and encoding, of which the owner's parse is needed anyway |
+| No reflection in the gRPC decoder and gateway | 0.4% |
+| The cluster time in every response, in place of a call every 37 s | 0.5%; the request already shares a packet |
+
+## Wrong guesses
+
+Copies looked like the main cost, with 201 KB allocated a cycle. All array copies together were 1.7% of the samples. The time is spread over cache misses in code and in each connection's objects.
