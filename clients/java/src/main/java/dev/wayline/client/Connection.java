@@ -227,7 +227,12 @@ final class Connection {
       silentTickCount++;
     }
     if (silentTickCount == SILENT_TICKS_BEFORE_PING && phase != Phase.CONNECTING) {
-      silence.startPing();
+      // Waits are never moved early, so they are no reason to suspect the server.
+      if (openCalls.values().stream().allMatch(RetryingCall::mayWait)) {
+        sendPing();
+      } else {
+        silence.startPing();
+      }
     } else if (isUnresponsive(nowNanos)) {
       openCalls.values().forEach(RetryingCall::recordPingTimeout);
       close("no response for " + silentTickCount * Dispatcher.TICK_MILLIS + " ms");

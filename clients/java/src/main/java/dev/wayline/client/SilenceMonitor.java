@@ -17,6 +17,7 @@ final class SilenceMonitor {
   private static final long MIN_PING_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
   private static final long MIN_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_TIMER_LAG_NANOS = MILLISECONDS.toNanos(100);
 
   private final ScheduledExecutorService loop;
   private final Runnable sendPing;
@@ -59,7 +60,13 @@ final class SilenceMonitor {
     hasOpenPing = true;
     pingSentNanos = System.nanoTime();
     sendPing.run();
-    timer = loop.schedule(this::reportSilence, pingTimeoutNanos, NANOSECONDS);
+    // The transport writes the ping in a task of its own, and the timeout starts behind that.
+    timer = loop.submit(this::startTimeout);
+  }
+
+  private void startTimeout() {
+    long dueNanos = System.nanoTime() + pingTimeoutNanos;
+    timer = loop.schedule(() -> handleTimeout(dueNanos), pingTimeoutNanos, NANOSECONDS);
   }
 
   /** The timeout follows the answers, so that a busy or distant server is rarely suspected. */
@@ -81,8 +88,13 @@ final class SilenceMonitor {
     }
   }
 
-  private void reportSilence() {
-    isSilent = true;
-    onSilence.run();
+  /** A late timer shows that this process is short of CPU time, which connections would worsen. */
+  private void handleTimeout(long dueNanos) {
+    if (System.nanoTime() - dueNanos > MAX_TIMER_LAG_NANOS) {
+      startTimeout();
+    } else {
+      isSilent = true;
+      onSilence.run();
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.client.FakeServer.OpenCall;
+import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -339,17 +340,27 @@ final class FailoverTest extends ClientTestBase {
     try {
       for (int index = 0; index < 32; index++) {
         List<String> addresses = new CopyOnWriteArrayList<>();
+        List<ManagedChannel> channels = new ArrayList<>();
         WaylineClient client =
             createClient(
                 ClientOptions.newBuilder("a.invalid:1,b.invalid:1,c.invalid:1")
                     .setChannelFactory(
                         (address, loop) -> {
+                          // A late answer of the first server cancels the second connection.
+                          if (channels.size() == 2
+                              && channels.get(1).isShutdown()
+                              && !channels.get(0).isShutdown()) {
+                            channels.remove(1);
+                            addresses.remove(1);
+                          }
                           FakeServer target =
                               List.of(server, frozen, standby).get(Math.min(addresses.size(), 2));
                           addresses.add(address);
-                          return NettyChannelBuilder.forTarget(target.getEndpoint())
-                              .usePlaintext()
-                              .build();
+                          channels.add(
+                              NettyChannelBuilder.forTarget(target.getEndpoint())
+                                  .usePlaintext()
+                                  .build());
+                          return channels.get(channels.size() - 1);
                         }));
         results.add(
             startThread(

@@ -1,0 +1,60 @@
+# The fleet's failover
+
+- Date: 2027-01-10
+- Summary: With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; the first two are removed.
+
+## Problem
+
+`peak-failover.json` with 30,000 TLS connections on three servers of 4 cores took 9 to 17 s to recover, against a limit of 3 s. With 3,000 plain connections a kill took 1.3 s.
+Recovery ends once under a third of a percent of the calls take over 1 s: about 60 calls a second.
+
+## Where the seconds went
+
+`packed`, at 9792d478. The quiet runs had 32 cores, and the three faults within 82 s. Each thread's CPU time came from `/proc`. Profiles, and counters of why clients connected, came from a busy machine.
+
+| Second after a kill | What happened, in one quiet run | Cycles/s | New connections | Survivors' cores: loops, compiler |
+|--:|---|--:|--:|---|
+| Before | Three servers | 7,800 | 90 | 4.2, 0.3 |
+| 0 | Every idle consumer and open call reconnects. Roots load, for about 0.1 CPU s on each survivor. Compiled code meets new branches | 2,600 | 7,050 | 5.0, 1.8 |
+| 1 | Handshakes queue, 16 for each iteration of a saturated loop. Workers arrive as their jobs end | 3,400 | 2,040 | 5.4, 2.1 |
+| 2 to 3 | A handshake is overdue after 1.5 s, so its client connects to the other survivor too | 5,100 | 6,600 | 5.7, 1.5 |
+| 4 to 9 | Both survivors are at their limit of 17,500, where they close and refuse connections. They drain the backlog with the little time that is left | 8,500 | 3,600 | 6.4, 0.7 |
+| 11.2 | Recovered | | | |
+
+| Cause | Size |
+|---|---|
+| Duplicate connections | 19,000 handshakes for 10,000 clients. At 0.4 of the fleet, 40% of a lost server's clients connected to both survivors |
+| Full handshakes | 1 ms each, on servers with 1 to 2 of their 8 cores to spare |
+| Recompilation | 11 CPU s in the first 10 s, and about 7 s in a later fault. The generators' compilers took up to 9.5 cores |
+| A pause is noticed late, and by each client for itself | A worker finds out at its next call, up to 5 s later, and that call then waits 1.5 s. **So recovery took over 6 s at any speed** |
+| An isolation | The server refuses calls after about 1 s. From then on it is a kill |
+| Reconnections to the lost server | 2,500 a second. They overflowed a paused server's backlog, and all arrived within 4 s of its return |
+| Two connections after a return | For up to 24 s, so the next fault met servers near their limit |
+| The generator's `connect` | From one source address, Linux's search for a port took 23% of a generator's time |
+
+**Wrong guesses.** Root loads cost almost nothing, and no survivor's accept backlog overflowed.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| The bench's gRPC sockets get source addresses, as its HTTP sockets had | The generators' loops fell from 8 to 6 cores in a pause. No gain in recovery: a kill took 11.1 s, 14.0 s and, with 6% steal time, for ever; afterwards 10.3, 11.2 and 11.8 s |
+| [Shared TLS sessions](tls-resumption.md) | A handshake costs 0.3 ms in place of 1 ms |
+| A failover's handshake is overdue after 3 s | At 0.4 of the fleet, the 1,533 duplicates of a kill fell to under 100. They returned in two runs whose handshakes took over 3 s or were reset |
+| A call that is unanswered for 300 ms causes a ping. After 250 ms more, the client tries another server, and moves the call once that one answers (`SilenceMonitor`) | At 0.4 of the fleet and half the rate, one run each: a pause took 4.2 s against 6.1 s. The slow calls end when the servers have CPU time, not when the last worker has found out |
+| An idle dequeue reconnects after up to twice the time that it had waited, at most 2 s | Not measured by itself |
+| Background reconnections wait 5 to 10 s, and calls then return at once and close their substitute | None in a fault's first 5 s. Not measured otherwise |
+| 32 handshakes for each iteration, the first without a wait | None shown. 16 limited a loop to 250 a second. With 64, 7% of the survivors' clients suspected them, and recovery was no faster |
+
+A suspicion is cheap when it is wrong. The old connection stays open, the new one is cancelled if the old answers first, and both delays grow with recent latencies.
+The first version also suspected a server for waits alone, and when the client's own loop was late, which answers a lack of CPU time with more connections. A test of 3,000 waiters failed with it on a starved machine; that this was the cause is inferred.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A standby connection for every client | 60,000 connections exceed three servers' 52,500 at an open file limit of 20,000. They would not shorten the detection of a pause either |
+| Pings on idle connections, so that workers move before their next call | About 8,000 more round trips a second at all times, for a recovery of 2.7 s (calculated) |
+| Handshakes on other threads | The survivors lack cores, not threads, and a resumed handshake has no signature to hand over |
+| A notice from an isolated server to its idle clients | It refuses their next call at once, and they would all connect in the same second |
+| Faster detection in Python | HTTP/1.1 has no ping. A frozen server still costs its calls up to 3 s |
