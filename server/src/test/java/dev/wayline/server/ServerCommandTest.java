@@ -37,6 +37,7 @@ class ServerCommandTest {
     "--listen=7400, --listen must be HOST:PORT",
     "--seeds=127.0.0.1, --seeds must be HOST:PORT",
     "--log-format=json --log-level=debug --layout=packed --threads=0, --threads must be positive",
+    "--warm-up-timeout=-PT1S, --warm-up-timeout must not be negative",
     "--tls-require-client-cert, requires --peer-secret-file",
     "--tls-ca=ca.pem, both --tls-cert and --tls-key",
     "--tls-cert=missing.pem --tls-key=missing.pem, Cannot read --tls-cert missing.pem: no such file",
