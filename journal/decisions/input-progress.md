@@ -62,3 +62,8 @@ An idle cluster writes only `clocks`, so a failed write of it is now a stall, wh
 | **Also an attempt without an answer after 600 ms, and three times the previous write's latency** | An outage of 1.4 s could still fall between two writes, which were 1.6 s apart |
 
 They are now 1.2 s apart, which is the silence that counts as an outage elsewhere. That adds a third to these writes, about $2.70 a month at S3's price. A shorter outage can still go unnoticed.
+
+## A long outage on real processes
+
+`workloads/store-outage.json` with `--scale 0.4 --server-cores 2`, on a machine that builds and tests shared, so only for diagnosis. No run interrupted a job or had a violation.
+Calls were unhealthy for 5.5 s after the outage in `packed`, and for 8.4 and 9.6 s in `objects`, where the target is 8 s. The servers used 80 to 100% of their CPU time while they caught up. That miss is not fixed.
