@@ -59,7 +59,17 @@ near the highest, not a search's result.
 The first row's generator was beyond its limits in both overloads, and excess enqueues failed after 22 s in the client: 238,000 and 669,000. In the second row's last 10 s, the generator's CPU time for each cycle doubled too,
 so the machine was probably slower; that is not proved.
 
+Both rows predate the final rule for the retry delay. A third, `peak` in `objects`, is void: the machine's load average was over 300, and its reference rate already collapsed.
+
+`overload.json` at scale 0.5 in `objects`, with the final code, had no failed call and no lost lease. Its delivery p99 was 19.3 s, and its worst 5 s had 1,946 of the 2,000 cycles/s offered. The backlog ended at 10,245,
+as before the overload.
+
+Four searches ran side by side on a quiet machine of 32 cores, before `TaskWindow` existed. One process was killed, probably for lack of memory, and the others reached their time limit before any overload. In `packed` with single enqueues, a probe passed
+at 10,179 cycles/s, and two full trials then delivered 5,566 and 7,406. I could not tell whether the machine's memory or the servers caused that.
+
 ## What remains
+
+- No search with overloads has finished, in any layout, and HTTP ran only at three times a rate well below its highest (3,500 cycles/s: 5,355 completed, against 4,971 before these changes).
 
 - A profile at saturation shows only about a fifth of the CPU time in the starts that admission controls. Commits and sockets take the rest, so a loop's round lasts far longer than a slice, also for acknowledgements.
 - With a stored backlog and over three times the workers needed, follow-ups still lag in the model: 3.5 to 3.9 of 4 a cycle on one server, and about 2 on three servers whose CPU costs are six times the real ones.
