@@ -30,6 +30,7 @@ RECOMPUTED_FIELDS = (
     "hint_partition",
     "next",
     "partition_count",
+    "is_congested",
     *COUNT_FIELDS,
     "reason",
 )
