@@ -28,6 +28,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [client-failover](decisions/client-failover.md) | 2027-01-08 | How the Java client tells a failed server from an idle one, without causing connection storms. |  |
 | [client-retries](decisions/client-retries.md) | 2027-01-08 | The Java client's retry budget and window, and what settles an attempt with an unknown outcome. |  |
 | [cold-start](decisions/cold-start.md) | 2027-01-08 | What compilation costs a server that starts under load, and the options for reducing it. |  |
+| [command-registry](decisions/command-registry.md) | 2027-01-10 | An option in `command.proto` gives each command's entity, priority and memory use, and a root dispatches once. |  |
 | [command-subreaper](decisions/command-subreaper.md) | 2027-01-10 | Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`. |  |
 | [commit-log](decisions/commit-log.md) | 2027-01-10 | The design of a commit log that a loop's busy shards share, and of its alternative, few roots. |  |
 | [committer](decisions/committer.md) | 2027-01-08 | Event loops own the roots, commands apply on arrival, and every reply waits for a CAS. |  |
@@ -42,15 +43,18 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [evacuation](decisions/evacuation.md) | 2027-01-08 | How the cost and memory of copying live payloads out of mostly dead objects are bounded. |  |
 | [expiry-rule](decisions/expiry-rule.md) | 2027-01-08 | One rule delays a lease's expiry after any stall, in place of four mechanisms with thresholds. |  |
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
+| [fewer-calls](decisions/fewer-calls.md) | 2027-01-10 | A worker sends its next long poll in the packet of its completion, and a consumer's ack can wait for messages. Routing every busy consumer to the owner was reverted. |  |
 | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) | 2027-01-10 | After any unsuccessful attempt, a handler's threads are interrupted and its subprocesses killed. Work that may be another handler's keeps the key, but is not ended. |  |
+| [fleet-failover](decisions/fleet-failover.md) | 2027-01-10 | With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; the first two are removed. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
 | [generator-cost](decisions/generator-cost.md) | 2027-01-10 | Logical clients became callbacks on polling event loops and the history is checked after the run, which made a generator 1.7 to 2.4 times as cheap; it exits with 3 when its own delays affect a result. |  |
-| [goodput-under-overload](decisions/goodput-under-overload.md) | 2027-01-10 | Removing the feedback that made more load deliver less. |  |
+| [goodput-under-overload](decisions/goodput-under-overload.md) | 2027-01-10 | Producers follow a congestion signal, enqueues are refused at once or not at all, and a completion with `next` waits as new work. |  |
 | [group-failure](decisions/group-failure.md) | 2027-01-10 | A group with a removed message ends as failed, in the one commit that used to finish it, and passes that on to the groups that wait for it. |  |
 | [groups](decisions/groups.md) | 2027-01-08 | Detecting that a group has no message left, from counts in each partition and rounds of confirmation. |  |
 | [history-checker](decisions/history-checker.md) | 2027-01-08 | How the checker judges the promises from the clients' records alone, at the peak's rate. |  |
 | [inherited-group](decisions/inherited-group.md) | 2027-01-10 | The task's partition puts its group into the follow-ups at the hand-over, for 2 µs and no call. |  |
 | [inherited-roots](decisions/inherited-roots.md) | 2027-01-08 | A survivor that inherits more roots than its heap holds loads them in turn. |  |
+| [input-progress](decisions/input-progress.md) | 2027-01-10 | Heartbeats carry how far each server's loops have got. An expiry waits for that, for at most 30 s, and one pure function decides it. |  |
 | [key-expiry](decisions/key-expiry.md) | 2027-01-08 | Which clock measures a key's idle time, how idle keys are found and removed, and how history is kept. |  |
 | [key-index](decisions/key-index.md) | 2027-01-08 | How key names are stored for sorted listings in each layout, and what that costs a cycle. |  |
 | [key-prefetch](decisions/key-prefetch.md) | 2027-01-08 | A partition with a backlog acquires keys ahead of its workers. |  |
@@ -61,15 +65,18 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [log-structured-roots](decisions/log-structured-roots.md) | 2027-01-08 | Shards, partitions and the catalog share one log-structured root, with one merge policy. | [paged-table](decisions/paged-table.md) (every entry in memory) |
 | [membership](decisions/membership.md) | 2027-01-08 | Routing while views disagree, broken links, a silent store and the failure timeout. |  |
 | [migration-of-old-buckets](decisions/migration-of-old-buckets.md) | 2027-01-10 | A starting server closes a bucket from before 0.4.0 with one CAS on a member list that no running server has changed, and one package holds all that reads older data. |  |
+| [one-side-serves](decisions/one-side-serves.md) | 2027-01-10 | The clocks object lists the serving addresses. A server without their quorum ends no lease, and stops once it sees another side run. This replaces six classes that negotiated expiries through the store. |  |
 | [order-and-limit](decisions/order-and-limit.md) | 2027-01-08 | A queue with `ordered_by_key` or `max_in_flight` has one partition; what that costs. |  |
 | [outage-time](decisions/outage-time.md) | 2027-01-08 | A root's clock stops while no server can commit, so that a store outage expires no lease. | [expiry-rule](decisions/expiry-rule.md) (its grace periods) |
-| [overlapping-next](decisions/overlapping-next.md) | 2027-01-08 | The `next` of a completion waits at its partition while the completion commits on the key. |  |
+| [overlapping-next](decisions/overlapping-next.md) | 2027-01-08 | The `next` of a completion waits at its partition while the completion commits on the key. | [partition-state-machine](decisions/partition-state-machine.md) (how a `next` reaches the partition) |
 | [owner-routing](decisions/owner-routing.md) | 2027-01-08 | Clients compute a root's owner and call it directly. |  |
 | [packages-and-names](decisions/packages-and-names.md) | 2027-01-10 | `queue` and `cluster` have layered subpackages, backup is a module, and internal metaphors have technical names. |  |
 | [paged-table](decisions/paged-table.md) | 2027-01-08 | Format 2 keeps free keys and waiting messages in paged rows, so that memory follows the work in progress. |  |
 | [partition-locality](decisions/partition-locality.md) | 2027-01-08 | A task, its key and its worker stay on one server, so that fewer commands are forwarded. |  |
+| [partition-state-machine](decisions/partition-state-machine.md) | 2027-01-10 | Deliveries are mutable rows of one table with checked transitions, and rules append effects to a buffer. That made the code easier to check, but not shorter, and saved little CPU time. |  |
 | [peer-links](decisions/peer-links.md) | 2027-01-08 | One connection to each peer, with frames that leave on a tick. |  |
 | [peer-safety](decisions/peer-safety.md) | 2027-01-08 | Servers cooperate only after they have proved that they share a bucket, and a forward expires in any buffer. |  |
+| [phased-loops](decisions/phased-loops.md) | 2027-01-10 | A tick of 6 ms saved a tenth of the CPU time and added 7 ms to a task's wait. It was reverted, because the latency targets have no slack. |  |
 | [placement](decisions/placement.md) | 2027-01-08 | A table of slots balances roots over servers and loops with the fewest moves. |  |
 | [planted-bugs-with-directed-tests](decisions/planted-bugs-with-directed-tests.md) | 2027-01-09 | A planted bug that random seeds miss names a directed test. |  |
 | [priorities](decisions/priorities.md) | 2027-01-08 | How priorities and attributes are stored and scheduled, at no cost to queues that do not use them. |  |
@@ -116,6 +123,8 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [upgrade-cleanup](decisions/upgrade-cleanup.md) | 2027-01-08 | Cleanup and memory while format 1 is converted. |  |
 | [upload-checksums](decisions/upload-checksums.md) | 2027-01-10 | The start-up probe tests each endpoint with a wrong CRC32C, and uploads then omit the MD5 where that is refused. |  |
 | [virtual-cpu](decisions/virtual-cpu.md) | 2027-01-08 | The job cycle's model charges CPU time on the virtual clock. |  |
+| [warm-up](decisions/warm-up.md) | 2027-01-10 | A server that joins a busy cluster compiles its code on a private cluster in memory, is ready only at its full weight, and leaves gradually. |  |
+| [weights-by-delay](decisions/weights-by-delay.md) | 2027-01-10 | A server's weight follows its queueing delay and its throughput; the rules on CPU percentages are gone. |  |
 | [withheld-messages-flag](decisions/withheld-messages-flag.md) | 2027-01-10 | The reply has `has_withheld_messages`, and the partition no longer probes keys to prove that none of them has just become free. |  |
 | [witness-cost](decisions/witness-cost.md) | 2027-01-08 | A check of the witness takes one write, so that a quiet server's calls are not slowed. |  |
 
@@ -131,6 +140,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [fairness](measurements/fairness.md) | 2027-01-08 | Directed tests of fairness and resumption on the virtual clock, with their figures and the bugs that they found. |  |
 | [fleet-cpu](measurements/fleet-cpu.md) | 2027-01-08 | CPU time limits the fleet of 30,000 connections; the runs in both layouts. |  |
 | [fleet-http](measurements/fleet-http.md) | 2027-01-08 | The cause of a 15 s stall with 30,000 HTTP clients, and the results after the changes. |  |
+| [front-end-cpu](measurements/front-end-cpu.md) | 2027-01-10 | Decoding, the frontend and routing take 18% of a cycle, no method over 1.5%. Fewer copies saved 12% of the allocation and about 2% of the time; sockets and TLS cost as much again. |  |
 | [hot-lease](measurements/hot-lease.md) | 2027-01-08 | Order and hand-off rate with 3,000 waiters and 3,000 pollers on one key. |  |
 | [independent-check](measurements/independent-check.md) | 2027-01-08 | The audits that models wrote from the documentation alone, with their findings and runs. |  |
 | [memory-latency](measurements/memory-latency.md) | 2027-01-08 | Experiments that looked for one cause behind a flat CPU profile, and found none. |  |
@@ -142,6 +152,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
 | [table-cpu](measurements/table-cpu.md) | 2027-01-08 | The changes that reduced the CPU time of flushes, lookups and commits. |  |
+| [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
 
