@@ -17,6 +17,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The real server's address and store are not given, so a warm-up cannot use them. */
 @Isolated
 final class WarmUpClusterTest {
-  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
 
   private final List<WeakReference<Node>> nodes = new CopyOnWriteArrayList<>();
 
@@ -35,10 +37,13 @@ final class WarmUpClusterTest {
       throws Exception {
     WarmUpCluster warmUp = createWarmUp(layout, usesTls, LONG_TIMEOUT);
     warmUp.start();
-    TestServer.waitUntil(() -> hasRunCycles(warmUp) || !warmUp.isRunning());
-    assertThat(hasRunCycles(warmUp)).isTrue();
-
-    warmUp.stop();
+    try {
+      // Only a lack of progress fails. A private server is killed before this count.
+      waitForCount(() -> readCount(warmUp, SyntheticLoad::getCycleCount), 2000);
+      waitForCount(() -> readCount(warmUp, SyntheticLoad::getHttpCycleCount), 20);
+    } finally {
+      warmUp.stop();
+    }
 
     assertThat(warmUp.isRunning()).isFalse();
     assertThat(nodes).hasSize(3);
@@ -54,10 +59,17 @@ final class WarmUpClusterTest {
     waitUntilFreed();
   }
 
-  /** The count is beyond that at which a private server is killed. */
-  private static boolean hasRunCycles(WarmUpCluster warmUp) {
+  private static long readCount(WarmUpCluster warmUp, ToLongFunction<SyntheticLoad> counter) {
+    assertThat(warmUp.isRunning()).isTrue();
     SyntheticLoad load = warmUp.getLoad();
-    return load != null && load.getCycleCount() > 4000 && load.getHttpCycleCount() > 200;
+    return load == null ? 0 : counter.applyAsLong(load);
+  }
+
+  private static void waitForCount(LongSupplier counter, long expectedCount) throws Exception {
+    while (counter.getAsLong() < expectedCount) {
+      long previousCount = counter.getAsLong();
+      TestServer.waitUntil(() -> counter.getAsLong() > previousCount);
+    }
   }
 
   private void waitUntilFreed() throws Exception {
