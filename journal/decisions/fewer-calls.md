@@ -16,10 +16,21 @@ All figures are diagnoses at a fifth of the fleet on a shared machine, by the pr
 |---|---|
 | A completion whose `next` waits | Rejected before: it delays the completion's reply until the next task |
 | A second response frame for that `next` | Not built. It saves 1.2% more than the next row, but a client that loses the second frame must send the whole completion again to learn its result |
-| **The poll in the completion's batch** ("Send a worker's next long poll with its completion") | Commands 4.68 → 3.84 a cycle, TCP segments 8.2 → 7.6, the cost of reading −18%. All 6.47 → 6.18 of the reference, but raw 1.10 → 1.12 ms on other cores. Cycle p50 400 → 399 ms |
+| **The poll in the completion's batch** (7a919d19, "Send a worker's next long poll with its completion") | Commands 4.68 → 3.84 a cycle, TCP segments 8.2 → 7.6, the cost of reading −18%. All 6.47 → 6.18 of the reference, but raw 1.10 → 1.12 ms on other cores. Cycle p50 400 → 399 ms |
 | **An ack that waits** (a6c2479a, "Let the next of an acknowledgement wait for messages") | Calls 2.82 → 2.69 a cycle. The ack's p50 rises from 147 to 332 ms, which is its purpose. The CPU time was within the noise of single runs |
-| Routing by call rate ("Route the calls of a client with a high call rate", reverted) | With the single forward of an ack and its `next`, peer links 0.96 → 0.80 of the reference. But each consumer then has a connection to every server, and two survivors of the fleet already hold 15,000 of their 17,500 |
+| Routing by call rate (32b89027, "Route the calls of a client with a high call rate"; reverted) | With the single forward of an ack and its `next`, peer links 0.96 → 0.80 of the reference. But each consumer then has a connection to every server, and two survivors of the fleet already hold 15,000 of their 17,500 |
 | Routing in Python | Not built. A process has a socket for each open call and server, and notices a frozen owner only by a timeout of 3 s or a whole poll. A worker with one job at a time would not route anyway |
+
+To remove the noise between runs, one run switched the generator among three modes every 5 s, with nine or ten periods of each, and no violation:
+
+| Mode | Calls a cycle | Commands | TCP segments | CPU ms: mean, median |
+|---|--:|--:|--:|--:|
+| Neither | 2.87 | 4.86 | 8.4 | 1.047, 0.996 |
+| The waiting ack | 2.71 | 4.70 | 8.6 | 0.993, 1.007 |
+| Both | 2.83 | 3.83 | 7.9 | 0.994, 0.972 |
+
+The standard error of each mean is 3 to 4%. So the counts are certain, and **the CPU gain of both together, 2 to 5%, is not proven.** Neither was measured in `objects`, in a failover or at a light load:
+those runs were lost when the machine ran out of memory. At a light load a worker's poll starts one commit earlier, and an ack rarely waits.
 
 ## Details that matter
 

@@ -25,7 +25,7 @@ With HTTP, parsing JSON takes 6.6% and printing it 2.6%; reflection is 1.9 of th
 ## Roofline
 
 A cycle has 11.3 KB of payload. Copying it once, and hashing the state, takes 12 µs. Its 2.8 calls need 2.8 reads and writes of a TLS socket, and the kernel and BoringSSL take 9.6% for those: 80 µs of 840.
-That is the floor of this part, about 90 µs, unless there are [fewer calls](../decisions/fewer-calls.md). The five stages before the peer links took 290 µs, and take about 260 now.
+That is the floor of this part, about 90 µs, unless there are [fewer calls](../decisions/fewer-calls.md). The five stages before the peer links took 290 µs; by the ratios here and there, they take about 260 now.
 
 ## Changes
 
@@ -33,7 +33,7 @@ That is the floor of this part, about 90 µs, unless there are [fewer calls](../
 |---|---|
 | c65f9305, "Parse payloads in place, and do less for each call" | Allocation 204 → 180 KB a cycle. Decoding and frontend 0.70 → 0.59 of the reference; all 6.25 → 6.10. Raw: 1.384 → 1.368 ms, side by side |
 | 67036f88, "Send a next dequeue inside its completion or acknowledgement" | Measured only together with routing by call rate: peer links 0.96 → 0.80, all 6.10 → 5.77. By the forwards that each removes, about half is its own |
-| "Copy and scan JSON payloads less" | Not measured. The search and the copies that it replaces had 0.7% of the HTTP profile, and about 2% of its allocation |
+| 1fdf1997, "Copy and scan JSON payloads less" | Not measured. The search and the copies that it replaces had 0.7% of the HTTP profile, and about 2% of its allocation |
 
 A request's byte strings are now slices of its frame. One that a root keeps is copied unless it fills three quarters of the frame, so that a client cannot make a small state hold a large frame.
 An inline state is copied once or twice before its root, and a follow-up three times: into the frame's array, its batch and the command.
