@@ -6,6 +6,7 @@ import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.Reply;
@@ -137,7 +138,18 @@ final class QueueReader {
   void acknowledgeAndWait(Batch batch, Runnable onEnd) {
     boolean isQueueBusy =
         generator.clock.getMicros() - batch.startMicros < 1000L * Limits.MAX_ACK_WAIT_MILLIS;
-    acknowledgeMessages(batch.messages, isQueueBusy, _ -> onEnd.run());
+    boolean mayWait = isQueueBusy && !generator.isAckWaitRefused;
+    acknowledgeMessages(
+        batch.messages,
+        mayWait,
+        reply -> {
+          if (mayWait && reply.response().getFailure().getCode() == FailureCode.INVALID_ARGUMENT) {
+            generator.isAckWaitRefused = true;
+            acknowledgeBatch(batch, onEnd);
+          } else {
+            onEnd.run();
+          }
+        });
   }
 
   void acknowledgeMessages(List<Delivery> messages, Consumer<Reply> callback) {
