@@ -1,7 +1,7 @@
 # Commits whose cost follows the loops
 
 - Date: 2027-01-10
-- Summary: The design of a commit log that a loop's busy shards share, and of its alternative, few roots.
+- Summary: A log that a loop's busy shards share halves the dollars and lowers the latency, but saves little CPU time; it wins over few roots, and is still off by default.
 
 ## Problem
 
@@ -22,7 +22,7 @@ The shard's root object is a checkpoint, which names the log and a position.
 |---|---|---|
 | What is a delta? | The difference between two `RootVersion`s: changed inline rows, removed keys, appended request records | Replay is one pure function that returns what a CAS would have stored. No rule, loader or backup step knows of logs. A log of commands would need every old rule for ever |
 | When does a shard log? | While its loop has two or more commits in flight on average | Below that a log saves no write, and an entry would wait for its predecessor. An idle bucket has no log |
-| What if anything goes wrong? | The log closes, and each root continues by CAS | A CAS of the whole version includes every delta, acknowledged or not. So fences, timeouts, split views and lost roots need no recovery path of their own |
+| What if anything goes wrong? | The log closes, and each root continues by CAS | A CAS of the whole version includes every delta, acknowledged or not. So fences, timeouts and lost roots need no recovery path of their own |
 | When is a checkpoint written? | Beside the log, just after a flush, once for each root in 128 entries or 12 MiB | The root object is then smallest, and the tail bounds a replay |
 | Where is a log stored? | In one prefix | Spread over all, one throttled prefix would stop every loop. A log that times out is replaced by one elsewhere |
 | How is a running writer fenced? | By a second fence, 8 entries ahead | A read and a create take as long as 3 entries, so a fence at the end that reads show would never win |
@@ -64,4 +64,98 @@ One or two roots for each loop need no new format, and `--shards 12` or 24 has t
 | Partitions | A partition's shard follows from the count. Its message IDs, relay numbers and each source's high-water mark must survive, and each task must move to its key's new root |
 | Merge | Two clocks, two epochs, two relay sequences and two sets of floors become one |
 
-I estimate 2,000 to 2,500 lines, most of them in the rules of queues, against about 1,200 below the rules for the log.
+I estimate 2,000 to 2,500 lines, most of them in the rules of queues, against about 1,400 below the rules for the log.
+
+## Comparison
+
+One build ran all three designs: 8a0a9402, "Reserve memory before a log is replayed". The log was turned on with `WAYLINE_SERVER_JVM_FLAGS=-Dwayline.unsupported.commitLog=true`.
+They ran at the same time on 10 cores each of a 32-core virtual machine, three times, and changed their cores each time. So the clusters have half the fleet's size, with its load and shards for each loop.
+No run that reported had a violation. **These runs are noisier than the CPU differences that they were meant to decide.**
+
+### The fleet at half size
+
+`peak.json` with `--scale 0.5 --connections 15000 --secure --enqueue-batch 1000 --server-cores 2`: 4,000 cycles/s on three servers, for 28 s after 50 s of warm-up.
+In each round the run on cores 10 to 19 ended by SIGKILL, for a reason that I did not find, so each design has two runs. In round 2 the host stole 157 CPU seconds.
+
+| Design | Round | CPU ms a cycle | Wait p50 / p99, ms | Cycle p50 / p99, ms | Writes/s | KB a cycle | $ per million | Commands a cycle | Hot lease, grants/s |
+|---|--:|--:|---|---|--:|--:|--:|--:|--:|
+| 32 roots by CAS | 1 | 0.83 | 234 / 467 | 385 / 675 | 647 | 39.7 | 0.86 | 4.3 | 9.3 |
+| | 3 | 0.84 | 230 / 864 | 375 / 1,196 | 656 | 39.6 | 0.85 | 4.3 | 8.9 |
+| 6 roots by CAS | 2 | 0.89 | 341 / 2,431 | 570 / 3,181 | 170 | 34.5 | 0.30 | 3.7 | 5.1 |
+| | 3 | 0.72 | 297 / 738 | 486 / 1,030 | 193 | 34.1 | 0.31 | 3.7 | 7.7 |
+| 32 roots, log | 1 | 0.77 | 221 / 417 | 354 / 610 | 277 | 21.9 | 0.44 | 4.7 | 8.4 |
+| | 2 | 0.93 | 269 / 2,392 | 439 / 2,892 | 233 | 23.1 | 0.37 | 4.4 | 6.3 |
+
+Within a round, the log took 7% less CPU time than 32 roots, few roots took 14% less than 32, and the log took 5% more than few roots. Each is one pair.
+The dollars omit the reads that grow as keys fill, so a long run costs more in every design.
+
+### At saturation
+
+Two servers of 2 cores were offered 6,400 cycles/s (`--servers 2 --rate-factor 1.6`). No run met the limits; a rate above the offered one drains a backlog.
+
+| Design | Cycles/s | CPU ms a cycle | Cycle p50, s | Delivery p99, s | $ per million |
+|---|---|---|---|---|---|
+| 21 roots by CAS | 6,495; 6,152; 6,606 | 0.61; 0.65; 0.57 | 6.0; 4.4; 0.8 | 15.6; 17.3; 3.1 | 0.36; 0.38; 0.44 |
+| 4 roots by CAS | 6,132; 5,741; 6,857 | 0.61; 0.65; 0.52 | 6.0; 7.6; 3.2 | 19.4; 28.7; 16.8 | 0.22; 0.23; 0.23 |
+| 21 roots, log | 6,181; 6,327; 6,350 | 0.64; 0.62; 0.57 | 6.7; 2.6; 0.6 | 20.3; 6.4; 0.9 | 0.27; 0.29; 0.30 |
+
+The log had the lowest latency twice, and was the worst in the first round, with 9 failed calls. No design saves CPU time here: a saturated loop batches anyway.
+
+### A kill
+
+The half-size runs killed a server at second 28. They decide nothing: the two survivors saturated, and the bench declared its generator limited in all six.
+The wait p99 over the whole run was 7.9 and 4.0 s with 32 roots, 10.5 and 4.1 s with few, and 7.7 and 9.3 s with the log; 22 and 0, 114 and 0, and 12 and 216 leases were lost.
+
+On the virtual clock, which charges no CPU time, 200 holders wrote 2 KB without a pause on three servers. These are the times from the kill until their keys had two more writes, in ms, for three moments of the kill:
+
+| | 170 keys, so about half of the moved ones | All keys |
+|---|---|---|
+| CAS | 336, 358, 358 | 589, 1,324, 530 |
+| Log | 394, 409, 418 | 584, 530, 1,281 |
+| CAS, 20% stale reads | 390, 413, 465 | 759, 716, 708 |
+| Log, 20% stale reads | 464, 472, 558 | 684, 701, 721 |
+
+So the replay and the fence cost the median key about 60 ms, and the last one nothing. The first CAS after the replay is up to 2 MB on a real fleet, which this does not show.
+
+### Many shards, a fast store and a light load
+
+One run each, at 2,000 cycles/s on two servers of 2 cores, on a machine that other work overloaded. Trust the counts, and not the times.
+
+| Case | Design | Writes/s | KB a cycle | $ per million | CPU ms a cycle | Cycle p50 / p99, ms | Commands a cycle |
+|---|---|--:|--:|--:|--:|---|--:|
+| 5 shards for each loop | Log | 169 | 23.6 | 0.50 | 0.88 | 355 / 587 | 5.0 |
+| 20 for each loop, as 240 on the fleet | CAS | 1,250 | 51.1 | 3.17 | 1.14 | 436 / 743 | 6.3 |
+| | Log | 243 | 24.2 | 0.67 | 0.96 | 378 / 614 | 6.8 |
+| `s3-express`, 5 for each loop | CAS | 707 | 42.5 | 1.83 | 1.04 | 154 / 340 | 5.1 |
+| | Log | 318 | 23.1 | 0.91 | 1.00 | 161 / 517 | 5.5 |
+
+At a light load no log opens (`CommitLogTest`), so nothing changes. Few roots make calls share a root there, and so wait for its write.
+
+## Decision
+
+The log. Few roots are 30% cheaper still and may take 5% less CPU time, but they add about 110 ms to a cycle, which misses the fleet's limit of 430 ms, and they need online splits in the rules of queues.
+The log has the lowest latency, 45% fewer bytes than 32 roots, and half their dollars. With it, four times the shards cost a third more dollars, where CAS costs 3.7 times as much.
+
+**My expectation of 30% less CPU time was wrong.** In a profile with the log, building deltas and entries takes 2% of the server, flushes 4%, and sending writes 8%, half of that MD5. Little is left to gain in commits.
+What few roots gain seems to come from fewer partitions, and so fewer and larger relays and dequeues: 3.7 commands a cycle against 4.7. That rises to 6.8 with 20 shards for each loop.
+
+## What failed
+
+- `recover` checked the references of the checkpoint, and reported an intact shard as lost. It now replays the log too.
+- A store that dropped every entry stalled the shards again every few seconds, because a period without a commit forgot the failed log. A log whose first entry fails now delays the next by 30 s.
+- I let a new owner wait while the log's writer was running, to spare that a fence. It was not needed: 21 graceful moves caused no fence without it, because the load reads the root again and finds the writer's last CAS first.
+- The simulation's check for orphans failed on entries that background commits had just written. It now requires that each unneeded entry disappears, not that there is a moment with none.
+
+## What remains
+
+The log is off by default. It has passed 1,500 seeds on nearly the final code, five planted bugs, and the bench's checker under two kills. Before it is turned on:
+
+- The integration tests and a long audit must run with it. Tests that drop or inspect the writes of roots do not know of entries.
+- A failover of the whole fleet must be measured, and the p99 on `s3-express`, which was worse in its one run.
+- Each loop of a survivor reads a lost server's logs by itself, and reserves the usual tail, not the largest, which is four times that.
+- Damage beyond one byte of an entry blocks all shards that need it, and has no repair. A damaged value in a root blocks only its key.
+- A rollback of under 2 s, which the marker misses, can leave a hole in a log. The next checkpoints close it, but a crash before them also loses the later entries.
+- Fences are never deleted: about one object of 25 bytes for each log that was taken over.
+
+**The log alone does not let a bucket grow to 100 servers.** 64 shards still occupy at most 64 loops. A default of 256 or 512 becomes affordable in writes, but first a task queue must stop
+having a partition in every shard, which causes the extra commands. A bucket of 0.4.0 needs a split in either design.

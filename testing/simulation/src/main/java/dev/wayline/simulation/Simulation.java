@@ -102,7 +102,10 @@ final class Simulation {
 
   /** The workload is too light to reach a log often by its load. */
   private static CommitLogMode selectCommitLogMode(long seed) {
-    return seed % 3 == 0 ? CommitLogMode.UNDER_LOAD : CommitLogMode.ALWAYS;
+    if (seed % 3 != 0) {
+      return CommitLogMode.ALWAYS;
+    }
+    return seed % 9 == 0 ? CommitLogMode.UNDER_LOAD : CommitLogMode.NEVER;
   }
 
   private void runRandomWorkload(boolean isUpgrade) {
