@@ -64,7 +64,7 @@ One or two roots for each loop need no new format, and `--shards 12` or 24 has t
 | Partitions | A partition's shard follows from the count. Its message IDs, relay numbers and each source's high-water mark must survive, and each task must move to its key's new root |
 | Merge | Two clocks, two epochs, two relay sequences and two sets of floors become one |
 
-I estimate 2,000 to 2,500 lines, most of them in the rules of queues, against about 1,400 below the rules for the log.
+I estimate 2,000 to 2,500 lines, most of them in the rules of queues, against about 1,600 below the rules for the log.
 
 ## Comparison
 
@@ -134,7 +134,7 @@ At a light load no log opens (`CommitLogTest`), so nothing changes. Few roots ma
 ## Decision
 
 The log. Few roots are 30% cheaper still and may take 5% less CPU time, but they add about 110 ms to a cycle, which misses the fleet's limit of 430 ms, and they need online splits in the rules of queues.
-The log has the lowest latency, 45% fewer bytes than 32 roots, and half their dollars. With it, four times the shards cost a third more dollars, where CAS costs 3.7 times as much.
+The log has the lowest latency, 45% fewer bytes than 32 roots, and half their dollars. With it, four times the shards cost a third more dollars, where CAS costs 3.7 times as much as on the half-size fleet.
 
 **My expectation of 30% less CPU time was wrong.** In a profile with the log, building deltas and entries takes 2% of the server, flushes 4%, and sending writes 8%, half of that MD5. Little is left to gain in commits.
 What few roots gain seems to come from fewer partitions, and so fewer and larger relays and dequeues: 3.7 commands a cycle against 4.7. That rises to 6.8 with 20 shards for each loop.
