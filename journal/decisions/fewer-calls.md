@@ -32,6 +32,9 @@ To remove the noise between runs, one run switched the generator among three mod
 The standard error of each mean is 3 to 4%. So the counts are certain, and **the CPU gain of both together, 2 to 5%, is not proven.** Neither was measured in `objects`, in a failover or at a light load:
 those runs were lost when the machine ran out of memory. At a light load a worker's poll starts one commit earlier, and an ack rarely waits.
 
+The bench's consumers no longer wait. It counts a message as waiting until its ack returns, so the wait raised the reported backlog from 2,900 to 4,000, and made it incomparable with earlier runs.
+They also stand for the libraries' batch methods, which do not wait. The libraries' workers do; a6c2479a has the bench with which that was measured.
+
 ## Details that matter
 
 - **The partition decides.** It gives `idle_partition` only while it has more waiters than messages, so a backlog is still drained with `next`, which prefetches keys. The frontend draws the partition as it draws the hint of an empty `next`.

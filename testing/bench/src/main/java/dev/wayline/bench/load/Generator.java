@@ -64,9 +64,6 @@ public final class Generator implements AutoCloseable {
   /** When the last successful completion was sent. */
   final LongAccumulator lastCompletionMicros = new LongAccumulator(Math::max, 0);
 
-  /** Set once a server has refused the {@code wait_ms} of an ack, as 0.4.0 does over HTTP. */
-  volatile boolean isAckWaitRefused;
-
   @Nullable FanIn fanIn;
   private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
 

@@ -15,7 +15,7 @@ record QueueConsumer(
     reader.consumeBatches(
         (batch, onHandled) -> {
           recordDeliveries(batch.messages());
-          reader.acknowledgeAndWait(batch, onHandled);
+          reader.acknowledgeBatch(batch, onHandled);
         },
         onEnd);
   }

@@ -1,12 +1,10 @@
 package dev.wayline.bench.load;
 
-import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NextMessages;
 import dev.wayline.api.v1.Request;
 import dev.wayline.client.Reply;
@@ -134,34 +132,11 @@ final class QueueReader {
     acknowledgeMessages(batch.messages, _ -> onEnd.run());
   }
 
-  /** Lets the call wait for the next batch, unless {@code batch} took longer than that to come. */
-  void acknowledgeAndWait(Batch batch, Runnable onEnd) {
-    boolean isQueueBusy =
-        generator.clock.getMicros() - batch.startMicros < 1000L * Limits.MAX_ACK_WAIT_MILLIS;
-    boolean mayWait = isQueueBusy && !generator.isAckWaitRefused;
-    acknowledgeMessages(
-        batch.messages,
-        mayWait,
-        reply -> {
-          if (mayWait && reply.response().getFailure().getCode() == FailureCode.INVALID_ARGUMENT) {
-            generator.isAckWaitRefused = true;
-            acknowledgeBatch(batch, onEnd);
-          } else {
-            onEnd.run();
-          }
-        });
-  }
-
   void acknowledgeMessages(List<Delivery> messages, Consumer<Reply> callback) {
-    acknowledgeMessages(messages, /* mayWait= */ false, callback);
-  }
-
-  private void acknowledgeMessages(
-      List<Delivery> messages, boolean mayWait, Consumer<Reply> callback) {
     var ack = AckRequest.newBuilder().setQueue(getQueue());
     messages.forEach(message -> ack.addReceipts(message.getReceipt()));
     if (requestsNext()) {
-      ack.setNext(next).setWaitMs(mayWait ? Limits.MAX_ACK_WAIT_MILLIS : 0);
+      ack.setNext(next);
     }
     long startMicros = generator.clock.getMicros();
     session.startCall(

@@ -97,10 +97,7 @@ final class Session {
     }
 
     private Reply endCall(Reply reply) {
-      boolean mayBlock =
-          request.hasDequeue()
-              || request.getAcquire().getWaitMs() > 0
-              || request.getAck().getWaitMs() > 0;
+      boolean mayBlock = request.hasDequeue() || request.getAcquire().getWaitMs() > 0;
       String operation = requireNonNull(OPERATION_NAMES.get(request.getOperationCase()));
       // A cancelled call is not retried, so its failure is not the cluster's.
       if (!isCancelled) {
@@ -113,7 +110,7 @@ final class Session {
             /* mayBlock= */ false,
             /* hasFailed= */ false);
       }
-      if (!mayBlock && (request.hasAck() || request.hasComplete())) {
+      if (request.hasAck() || request.hasComplete()) {
         measurements.addCount(Counter.ACK_CALLS, 1);
         measurements.addCount(Counter.ACK_CALL_MICROS, generator.clock.getMicros() - startMicros);
       }

@@ -45,7 +45,7 @@ final class ServerMonitor implements AutoCloseable {
   /** Of the calls, it matches only those of {@link Usage#SERVER_ACK_CALLS}. */
   private static final Pattern METRIC =
       Pattern.compile(
-          "(?m)^(%s|%s|(?:%s|%s)(?=\\{operation=\"(?:ack|complete)\",waiting=\"false\"))(?:\\{.*})? (\\S+)$"
+          "(?m)^(%s|%s|(?:%s|%s)(?=\\{operation=\"(?:ack|complete)\"))(?:\\{.*})? (\\S+)$"
               .formatted(CPU_SECONDS, HEAP_BYTES, CALL_COUNT, CALL_SECONDS));
 
   /** Short enough that a paused server does not delay the timeline's next row. */
