@@ -83,6 +83,13 @@ else:
 """
 GEVENT = "import gevent.monkey; gevent.monkey.patch_all()"
 UVLOOP = "import uvloop; uvloop.install()"
+SHARED_LOOP = """
+import asyncio, threading
+from asyncio import run_coroutine_threadsafe
+from job import await_with_lock as create_job
+loop = asyncio.new_event_loop()
+threading.Thread(target=loop.run_forever, daemon=True).start()
+"""
 TIMEOUT = "task_timeout=0.1"
 THREADS = "task_timeout=0.1, concurrency=2"
 
@@ -230,6 +237,14 @@ ASYNC_FAIL = "; await await_start(); raise ValueError"
         ("pool.submit(hold_lock, 2)" + FAIL, "", ""),
         ("multiprocessing.Pool(2).apply_async(hold_lock)" + FAIL, "", ""),
         ("threading.Thread(target=hold_lock, args=[2]).start()" + FAIL, "concurrency=2", ""),
+        (
+            "with multiprocessing.Pool(2) as jobs: jobs.apply_async(subprocess.run, [COMMAND])"
+            + FAIL,
+            "",
+            "",
+        ),
+        ("asyncio.run_coroutine_threadsafe(create_job(), loop)" + FAIL, "", SHARED_LOOP),
+        ("run_coroutine_threadsafe(create_job(), loop)" + FAIL, "", SHARED_LOOP),
         ("gevent.spawn(hold_lock)" + FAIL, "", GEVENT),
         ("await asyncio.create_subprocess_exec(*COMMAND)" + ASYNC_FAIL, "", ""),
         ("asyncio.gather(await_with_lock())" + ASYNC_FAIL, "", ""),

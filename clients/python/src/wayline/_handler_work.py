@@ -18,7 +18,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from contextvars import Context, ContextVar
+from contextvars import Context, ContextVar, copy_context
 from multiprocessing.pool import ApplyResult, IMapIterator, Pool
 from multiprocessing.process import BaseProcess
 from types import ModuleType
@@ -38,6 +38,9 @@ _CALL_ID_PREFIX = secrets.token_hex(8)
 
 _call_numbers = itertools.count()
 _current_work: "ContextVar[HandlerWork | None]" = ContextVar("handler_work")
+# The marker of the subprocesses that a new pool's workers will start.
+_pool_marker: ContextVar[str | None] = ContextVar("pool_marker", default=None)
+_submitted_coroutine: ContextVar[object] = ContextVar("submitted_coroutine", default=None)
 # The children whose starter a wrapper has seen.
 _known_children: "weakref.WeakValueDictionary[int | None, object]" = weakref.WeakValueDictionary()
 _wrapped_functions: dict[tuple[object, str], object] = {}
@@ -45,6 +48,11 @@ _wrapped_functions: dict[tuple[object, str], object] = {}
 
 class _Greenlet(NamedTuple):
     greenlet: Any
+
+
+class _TaskCreation(NamedTuple):
+    loop: asyncio.AbstractEventLoop
+    has_ended: threading.Event
 
 
 class _EnvironmentMarker(NamedTuple):
@@ -65,6 +73,7 @@ class HandlerWork:
         self.library_threads: list[threading.Thread] = []
         self.call_id = f"{_CALL_ID_PREFIX}-{os.getpid()}-{next(_call_numbers)}"
         self.processes = ProcessTree()
+        self.created_pools: list[object] = []
         self._jobs: set[object] = set()
         self._cancelled_jobs: set[object] = set()
         self._max_job_count = 0
@@ -104,7 +113,13 @@ class HandlerWork:
         ]
         if root_ids or self.processes or self.has_marked_process:  # A scan takes milliseconds.
             self.processes.update_members(root_ids, f"{_VARIABLE}={self.call_id}")
+        # A terminated pool leaves its jobs' subprocesses without a parent.
+        if {getattr(pool, OWNER_ATTRIBUTE) for pool in self.created_pools} == {self.call_id}:
+            self.processes.update_members([], f"{_VARIABLE}={self.get_pool_marker()}")
         return jobs
+
+    def get_pool_marker(self) -> str:
+        return f"{self.call_id}-pool"
 
     def terminate_own_pools(self) -> None:
         for job in self._jobs.copy():
@@ -139,6 +154,22 @@ def record_work(work: HandlerWork | None) -> Iterator[None]:
         _current_work.reset(token)
 
 
+@contextlib.contextmanager
+def _start_pool_workers(work: HandlerWork | None) -> Iterator[None]:
+    """An idle worker is no work, and can serve other handlers later."""
+    token = _pool_marker.set(work.get_pool_marker() if work else None)
+    try:
+        with record_work(None):
+            yield
+    finally:
+        _pool_marker.reset(token)
+
+
+def _mark_forked_pool_worker() -> None:
+    if marker := _pool_marker.get():
+        os.environ[_VARIABLE] = marker
+
+
 def _get_current_work() -> HandlerWork | None:
     return _current_work.get(getattr(threading.current_thread(), _THREAD_ATTRIBUTE, None))
 
@@ -149,6 +180,8 @@ def _is_running(job: object) -> bool:
             return not job.done()
         case asyncio.Task():
             return not job.done() and job.get_loop().is_running()
+        case _TaskCreation():
+            return not job.has_ended.is_set() and job.loop.is_running()
         case _Greenlet():
             return not job.greenlet.dead
         case subprocess.Popen():
@@ -187,6 +220,8 @@ def _start_process(original: Callable[..., None], process: BaseProcess) -> None:
         work.has_marked_process = True
         # A forked child inherits the wrappers instead.
         setattr(process, _MARKER_ATTRIBUTE, _EnvironmentMarker(work.call_id))
+    elif marker := _pool_marker.get():
+        setattr(process, _MARKER_ATTRIBUTE, _EnvironmentMarker(marker))
     original(process)
     _known_children[process.pid] = process
     if work:
@@ -237,7 +272,9 @@ def _submit_thread_job(
 def _create_pool(original: Callable[..., None], pool: object, /, *args: Any, **kwargs: Any) -> None:
     work = _get_current_work()
     setattr(pool, OWNER_ATTRIBUTE, work.call_id if work else None)
-    with record_work(None):  # An idle worker is no work, and can serve other handlers later.
+    if work:
+        work.created_pools.append(pool)
+    with _start_pool_workers(work):
         original(pool, *args, **kwargs)
 
 
@@ -246,7 +283,7 @@ def _submit_process_job(
 ) -> Future[Any]:
     work = _get_current_work()
     record_pool_use(executor, work.call_id if work else None)
-    with record_work(None):  # This can start the executor's processes.
+    with _start_pool_workers(work):  # This can start the executor's processes.
         future = original(executor, *args, **kwargs)
     if work:
         work.add_job(future)
@@ -266,9 +303,29 @@ def _create_pool_result(
 
 def _create_task(original: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
     task = original(*args, **kwargs)
-    if (work := _get_current_work()) and is_called_by_application(work.handler_package):
+    if (work := _get_current_work()) and (
+        any(argument is _submitted_coroutine.get() for argument in args[1:2])
+        or is_called_by_application(work.handler_package)
+    ):
         work.add_job(task)
     return task
+
+
+def _submit_coroutine(
+    original: Callable[..., object], /, coro: object, loop: asyncio.AbstractEventLoop
+) -> object:
+    work = _get_current_work()
+    if not work or not is_called_by_application(work.handler_package):
+        return original(coro, loop)
+    # The loop creates the task later, in a copy of this context.
+    context = copy_context()
+    context.run(_current_work.set, work)
+    context.run(_submitted_coroutine.set, coro)
+    future = context.run(original, coro, loop)
+    creation = _TaskCreation(loop, threading.Event())
+    loop.call_soon_threadsafe(creation.has_ended.set)
+    work.add_job(creation)
+    return future
 
 
 def _record_greenlet(greenlet: Any) -> None:
@@ -299,13 +356,19 @@ def _wrap_standard_library(uses_gevent: bool, uses_uvloop: bool) -> None:
     _wrap_method(Pool, "__init__", _create_pool)
     _wrap_method(ApplyResult, "__init__", _create_pool_result)
     _wrap_method(IMapIterator, "__init__", _create_pool_result)
-    run_command = os.system
-    _wrap_method(os, "system", _run_shell_command)
+    os.register_at_fork(after_in_child=_mark_forked_pool_worker)
+    _wrap_function(os, "system", _run_shell_command)
+    _wrap_function(asyncio, "run_coroutine_threadsafe", _submit_coroutine)
+
+
+def _wrap_function(owner: ModuleType, name: str, wrapper: Callable[..., object]) -> None:
+    original = getattr(owner, name)
+    _wrap_method(owner, name, wrapper)
     for module in sys.modules.copy().values():  # For `from os import system`, and for pickle.
         if issubclass(type(module), ModuleType):
             variables = object.__getattribute__(module, "__dict__")  # It loads no lazy module.
-            if variables.get("system") is run_command:
-                variables["system"] = os.system
+            if variables.get(name) is original:
+                variables[name] = getattr(owner, name)
 
 
 def _wrap_method(owner: object, name: str, wrapper: Callable[..., object]) -> None:

@@ -216,11 +216,19 @@ final class HandlerCall {
       }
       LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
     }
-    awaitUnattributed(
-        renewer,
-        new ArrayList<>(threads.listUnattributed()),
-        busyThreads -> busyThreads.removeIf(busyThread -> !threads.isBusy(busyThread)));
+    awaitUnattributed(renewer, new ArrayList<>(), this::updateBusyThreads);
     awaitUnattributedOrphans(renewer);
+  }
+
+  /** A job can pass its work to another thread, which may not have woken at the first listing. */
+  private void updateBusyThreads(List<Thread> busyThreads) {
+    boolean wasAnyBusy = !busyThreads.isEmpty();
+    busyThreads.clear();
+    busyThreads.addAll(threads.listUnattributed());
+    if (wasAnyBusy && busyThreads.isEmpty()) {
+      LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
+      busyThreads.addAll(threads.listUnattributed());
+    }
   }
 
   private void awaitUnattributedOrphans(@Nullable Renewer renewer) {

@@ -68,7 +68,7 @@ final class HandlerThreads {
   }
 
   /** A thread that is starting, or is between two jobs of a pool, has only the JDK's frames. */
-  boolean isBusy(Thread thread) {
+  private boolean isBusy(Thread thread) {
     boolean isRunnable = thread.getState() == Thread.State.RUNNABLE;
     List<String> classNames = listStackClassNames(thread);
     return classNames.stream().anyMatch(this::isApplicationClass)

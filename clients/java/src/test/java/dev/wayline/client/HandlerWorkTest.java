@@ -168,6 +168,33 @@ final class HandlerWorkTest extends ClientTestBase {
   }
 
   @Test
+  void nextStageOnAnotherThreadOfANewPoolKeepsTheKey() throws Exception {
+    CompletableFuture<ExecutorService> pool = new CompletableFuture<>();
+    CompletableFuture<Void> firstStageEnd = new CompletableFuture<>();
+    FutureTask<Boolean> secondStage = new FutureTask<>(this::awaitTestEnd);
+    runAttempt(
+        Ending.EXCEPTION,
+        () -> {
+          pool.complete(Executors.newFixedThreadPool(2));
+          return CompletableFuture.runAsync(() -> firstStageEnd.join(), pool.get())
+              .thenRunAsync(secondStage, pool.get())
+              .isDone();
+        });
+    try {
+      assertKeyIsHeld();
+      firstStageEnd.complete(null);
+      waitUntil(() -> server.getRequests(EXTEND).size() > 9 || wasRunningAtNack.isDone());
+      assertThat(wasRunningAtNack).isNotDone();
+
+      testEnd.countDown();
+      wasRunningAtNack.get();
+      assertThat(secondStage).isDone();
+    } finally {
+      pool.get().shutdown();
+    }
+  }
+
+  @Test
   void backgroundThreadsAndOtherSubprocessesAreLeftAlone() throws Exception {
     CompletableFuture<Timer> timer = new CompletableFuture<>();
     FutureTask<Boolean> daemonJob = new FutureTask<>(this::awaitTestEnd);
