@@ -31,6 +31,7 @@ RECOMPUTED_FIELDS = (
     "next",
     "partition_count",
     "is_congested",
+    "idle_partition",
     *COUNT_FIELDS,
     "reason",
 )
