@@ -11,7 +11,7 @@ It ran four variants of test classes, once each, on a copy of 6419b10f. The find
 | Test | Change | Result without the change |
 |---|---|---|
 | `IsolatedServerTest.deadHoldersLeaseExpiresOnTimeWhileOtherServersWritesAreSlow` | The writes of 900 ms moved from the majority to the excluded server, which removed an enforced bound of 3 s after the TTL | Fails: the key is seen free 7.8 and 9.2 s late in the two layouts. The reads that observe it now also go to the slow side |
-| `IsolatedServerTest`, and the four "Soon" tests of `StaleOwnerWaitTest` | They and `SplitWaitTest` cover only one serving side. Below feature level 4 both sides serve, without the reports and polls of 0.4.0 | With `setEverySideServing(true)` standing in for that level, 34 of the 52 old cases of the first fail, and all 10 "Soon" cases. A holder that reaches a serving server is fenced. That is a known issue without a test below level 4; the late waiters are not listed |
+| `IsolatedServerTest`, and the four "Soon" tests of `StaleOwnerWaitTest` | They and `SplitWaitTest` cover only one serving side. Below feature level 4 both sides serve, without the reports and polls of 0.4.0 | With `setEverySideServing(true)` standing in for that level, 32 of the 52 old cases of the first fail (two more are expected failures that pass), and all 10 "Soon" cases. A holder that reaches a serving server is fenced. That is a known issue without a test below level 4; the late waiters are not listed |
 | `BackupTest` | It runs only with commit logs, which are off by default. Only 2 of 9 random seeds use the default too | 7 of 7 pass with the default, so only coverage is lost |
 | `WeightControllerTest`, "peers have capacity" | The lagging server has 400 commands, not 2,000. The old input now expects weight 8 after 2 s, not 0 | Not run |
 | `FailoverTest.reconnectionToAFrozenServerDoesNotPrecedeAnUntriedEndpoint` | It discards a second connection that the client cancelled | Not run |
@@ -29,7 +29,7 @@ It ran four variants of test classes, once each, on a copy of 6419b10f. The find
 | `UncaughtExceptionTest` | The process now exits. The `RootWriter.handleWrite` case may recover on another server |
 | `DeliveryRacesTest` | All cases remain, but no longer see the follow-ups' bytes or the row after a failed probe |
 | `WeightLimitTest` | Its four cases are ported from CPU time to delays |
-| The audit's `is_congested` and `idle_partition` | They describe an attempt, not its result |
+| The audit ignores `is_congested` and `idle_partition` in a replay, and `UnknownOutcomeTest` the first (read at 67808352) | They describe an attempt, not its result |
 
 `CpuOverloadTest`, `ColdRollbackTest`, `RootStallsTest`, `ConcurrencyLimitTest` and the other ports are as strict or stricter. No planted bug was removed.
 
@@ -44,4 +44,4 @@ Most have a test that now passes. These became limits, in whole or in part, and 
 
 ## Not checked
 
-New tests, except some replacements; whether the ported planted bugs are still caught; the product code behind the fixes; and any change to `UnknownOutcomeTest`, which did not exist yet.
+New tests, except some replacements; whether the ported planted bugs are still caught; and the product code behind the fixes.
