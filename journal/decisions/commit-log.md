@@ -148,7 +148,8 @@ What few roots gain seems to come from fewer partitions, and so fewer and larger
 
 ## What remains
 
-The log is off by default. It has passed 1,500 seeds on nearly the final code, five planted bugs, and the bench's checker under two kills. Before it is turned on:
+The log is off by default. It has passed 1,500 seeds on nearly the final code, five planted bugs, the bench's checker under two kills, and one audit of 120 s with 22 faults, over 11,000 entries and 4 fences.
+That audit first reported 36 replays with another `idle_partition`; its history passes the checker that accepts this hint. Before it is turned on:
 
 - The integration tests and a long audit must run with it. Tests that drop or inspect the writes of roots do not know of entries.
 - A failover of the whole fleet must be measured, and the p99 on `s3-express`, which was worse in its one run.
