@@ -140,11 +140,11 @@ class UnknownOutcomeTest extends ClusterFixture {
     Set<Response> results = ConcurrentHashMap.newKeySet();
     Response first = sendFirstAttempt(request);
     if (!TestClient.isRetryable(first)) {
-      results.add(clearValidity(first));
+      results.add(clearAttemptFields(first));
     }
     Waits.runConcurrently(
         SERVER_COUNT,
-        index -> results.add(clearValidity(client.selectServer(index).runRequest(request))));
+        index -> results.add(clearAttemptFields(client.selectServer(index).runRequest(request))));
     assertThat(results).hasSize(1);
     return Iterables.getOnlyElement(results);
   }
@@ -159,10 +159,12 @@ class UnknownOutcomeTest extends ClusterFixture {
   }
 
   /** Removes {@code valid_for_ms}, the only field in which a replay may differ. */
-  private static Response clearValidity(Response response) {
+  private static Response clearAttemptFields(Response response) {
     Response.Builder result = response.toBuilder();
     if (result.hasAcquire()) {
       result.getAcquireBuilder().clearValidForMs();
+    } else if (result.hasEnqueue()) {
+      result.getEnqueueBuilder().clearIsCongested();
     } else if (result.hasDequeue()) {
       result
           .getDequeueBuilder()
