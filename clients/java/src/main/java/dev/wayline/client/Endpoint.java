@@ -159,9 +159,12 @@ final class Endpoint {
         || consecutiveFailureCount >= FAILURES_BEFORE_SUSPICION;
   }
 
-  /** Does nothing without a connection, because {@link #acquireConnection} then opens one. */
+  /**
+   * Without a connection, {@link #acquireConnection} opens one, unless earlier candidates hold it
+   * back: their handshakes with a frozen server never end.
+   */
   void openCandidate() {
-    if (connection != null) {
+    if (connection != null || !candidates.isEmpty()) {
       if (candidates.size() == MAX_CANDIDATE_COUNT) {
         candidates.remove().startDrain();
       }

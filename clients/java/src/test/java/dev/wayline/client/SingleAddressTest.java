@@ -5,8 +5,11 @@ import static dev.wayline.client.FakeServer.createFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.FailureCode;
+import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,31 @@ final class SingleAddressTest extends ClientTestBase {
     server.answersPings = false;
 
     assertServerIsLeft();
+  }
+
+  /** The pending handshakes forbid a reconnection for longer than the call's timeout. */
+  @Test
+  void searchContinuesAfterTheSilentConnectionHasClosed() {
+    List<ManagedChannel> channels = new ArrayList<>();
+    ClientOptions.Builder options =
+        createOptions()
+            .setCallTimeout(Duration.ofSeconds(6))
+            .setChannelFactory(
+                (address, loop) -> {
+                  boolean hasClosed = !channels.isEmpty() && channels.get(0).isShutdown();
+                  FakeServer target = hasClosed ? standby : server;
+                  channels.add(
+                      NettyChannelBuilder.forTarget(target.getEndpoint()).usePlaintext().build());
+                  return channels.get(channels.size() - 1);
+                });
+    client = createClient(options).getExchangeClient();
+    assertThat(client.send(createAcquireRequest(0)).join().response().hasAcquire()).isTrue();
+
+    server.answersHandshakes = false;
+    server.answersPings = false;
+    server.removeHandler(ACQUIRE);
+
+    assertThat(client.send(createAcquireRequest(0)).join().response().hasAcquire()).isTrue();
   }
 
   @Test
