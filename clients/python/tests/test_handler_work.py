@@ -265,6 +265,19 @@ def test_exception_ends_the_work_before_the_nack(run_worker, statement, options,
     assert nack["error"].startswith("ValueError")
 
 
+@pytest.mark.xfail(strict=True, reason="a future is done before its callbacks run")
+def test_exception_waits_for_the_callback_of_a_future(run_worker):
+    submit = "pool.submit(time.sleep, 0.5).add_done_callback(lambda _: hold_lock(5))"
+    assert run_worker(submit + FAIL, "")[0] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the marker is added to a copy of os.environ")
+def test_subprocess_inherits_a_variable_of_putenv(run_worker):
+    check = "os.putenv('NAME', 'value'); output = subprocess.getoutput('echo $NAME'); hold_lock(0)"
+    _, nack = run_worker(check + "; raise ValueError(output)", "")
+    assert "ValueError: value" in nack["error"]
+
+
 def test_process_exits_before_the_nack_if_a_thread_outlasts_an_exception(run_worker):
     statement = "threading.Thread(target=hold_lock, daemon=True).start()" + FAIL
     status, nack = run_worker(statement, "kill_delay=0.5")

@@ -162,7 +162,9 @@ final class BackupTest {
           new Simulation(
               new VirtualScheduler(random, null, null),
               Scenario.draw(random).withStateBytes(64 << 20),
-              cluster -> cluster.setCommitLogMode(CommitLogMode.ALWAYS));
+              cluster ->
+                  cluster.setCommitLogMode(
+                      seed % 2 == 0 ? CommitLogMode.ALWAYS : CommitLogMode.NEVER));
       VirtualScheduler scheduler = simulation.scheduler;
       workload = new Workload(scheduler, simulation.clients);
       prepareBucket.accept(simulation.clients);

@@ -36,7 +36,7 @@ final class IsolatedServerTest {
   private static final int TTL_MILLIS = 5_000;
   private static final int PARTITION_MILLIS = 300_000;
 
-  private final ScriptedCluster script;
+  private ScriptedCluster script;
   private final List<String> addresses;
   private final Map<String, Long> longestRenewalsMillis = new HashMap<>();
   private String holderAddress;
@@ -56,6 +56,27 @@ final class IsolatedServerTest {
     script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
 
     assertThat(hasExpired).isFalse();
+  }
+
+  @Test
+  void holderThatRenewsThroughAnotherServerKeepsItsLeaseBelowFeatureLevel4() {
+    script = new ScriptedCluster(script.cluster.getScenario().layout(), Cluster::useRelease04);
+    acquireKeyAndIsolateServer();
+
+    script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
+
+    assertThat(hasExpired).isFalse();
+  }
+
+  @Test
+  void holderKeepsItsLeaseBelowFeatureLevel4WhileOnlyItsServersWritesAreSlow() {
+    script = new ScriptedCluster(script.cluster.getScenario().layout(), Cluster::useRelease04);
+    acquireKeyAndIsolateServer();
+    delayWritesOfConnectedServers(900);
+
+    script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
+
+    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
   }
 
   @Test
@@ -235,16 +256,24 @@ final class IsolatedServerTest {
   /** The isolated server may be the writer of the serving list, in any phase. */
   @Test
   void deadHoldersLeaseExpiresOnTimeWhileTheOtherSidesWritesAreSlow() {
-    long elapsedMillis =
-        LongStream.of(0, 300, 600)
-            .map(
-                phaseMillis ->
-                    new IsolatedServerTest(script.cluster.getScenario().layout())
-                        .measureExpiryWithSlowPeers(phaseMillis))
-            .max()
-            .orElseThrow();
+    assertThat(measureLongestExpiry(/* isServingSideSlow= */ false)).isLessThan(TTL_MILLIS + 1_000);
+  }
 
-    assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 1_000);
+  @Test
+  void deadHoldersLeaseExpiresOnTimeWhileOtherServersWritesAreSlow() {
+    long elapsedMillis = measureLongestExpiry(/* isServingSideSlow= */ true);
+
+    KnownIssue.expectFailure(() -> assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 3_000));
+  }
+
+  private long measureLongestExpiry(boolean isServingSideSlow) {
+    return LongStream.of(0, 300, 600)
+        .map(
+            phaseMillis ->
+                new IsolatedServerTest(script.cluster.getScenario().layout())
+                    .measureExpiryWithSlowPeers(phaseMillis, isServingSideSlow))
+        .max()
+        .orElseThrow();
   }
 
   @Test
@@ -259,10 +288,11 @@ final class IsolatedServerTest {
     assertThat(elapsedMillis).isLessThan(TTL_MILLIS + 2_000 + 3_000);
   }
 
-  private long measureExpiryWithSlowPeers(long phaseMillis) {
+  private long measureExpiryWithSlowPeers(long phaseMillis, boolean isServingSideSlow) {
     script.scheduler.runForMillis(phaseMillis);
     acquireKeyAndIsolateServer();
-    script.cluster.setWriteDelayMillis(address -> address.equals(addresses.getFirst()) ? 900 : 0);
+    script.cluster.setWriteDelayMillis(
+        address -> address.equals(addresses.getFirst()) == isServingSideSlow ? 0 : 900);
     isHolderAlive = false;
     return script.measureMillisUntil(() -> hasExpired);
   }

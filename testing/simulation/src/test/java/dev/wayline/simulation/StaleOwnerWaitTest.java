@@ -55,6 +55,15 @@ final class StaleOwnerWaitTest {
   }
 
   @Test
+  void watchGetsTheStateSoonAfterItsWrite() {
+    startWaitAndRelease(
+        GetStateRequest.newBuilder().setKey(KEY).setAfterVersion(0).setWaitMs(WAIT_MILLIS));
+    script.scheduler.runForMillis(2_000);
+
+    KnownIssue.expectFailure(() -> assertThat(responses).isNotEmpty());
+  }
+
+  @Test
   void waitingCallsOnBothSidesCauseNoCommitAtEachPoll() {
     script.acquireKeys(List.of("held"));
     startWaitAndRelease(GetLeaseRequest.newBuilder().setKey(KEY));

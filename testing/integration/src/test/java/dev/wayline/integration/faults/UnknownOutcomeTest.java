@@ -158,7 +158,7 @@ class UnknownOutcomeTest extends ClusterFixture {
     return response;
   }
 
-  /** Removes {@code valid_for_ms}, the only field in which a replay may differ. */
+  /** Removes {@code valid_for_ms} and {@code is_congested}, in which a replay may differ. */
   private static Response clearAttemptFields(Response response) {
     Response.Builder result = response.toBuilder();
     if (result.hasAcquire()) {
