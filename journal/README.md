@@ -30,7 +30,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cold-start](decisions/cold-start.md) | 2027-01-08 | What compilation costs a server that starts under load, and the options for reducing it. |  |
 | [command-registry](decisions/command-registry.md) | 2027-01-10 | An option in `command.proto` gives each command's entity, priority and memory use, and a root dispatches once. |  |
 | [command-subreaper](decisions/command-subreaper.md) | 2027-01-10 | Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`. |  |
-| [commit-log](decisions/commit-log.md) | 2027-01-10 | The design of a commit log that a loop's busy shards share, and of its alternative, few roots. |  |
+| [commit-log](decisions/commit-log.md) | 2027-01-10 | A log that a loop's busy shards share halves the dollars and lowers the latency, but saves little CPU time; it wins over few roots, and is still off by default. |  |
 | [committer](decisions/committer.md) | 2027-01-08 | Event loops own the roots, commands apply on arrival, and every reply waits for a CAS. |  |
 | [concurrent-ci](decisions/concurrent-ci.md) | 2027-01-10 | CI builds once and runs all suites together, under one slot for each core, and admits integration tests only while the load is low. |  |
 | [congestion-control](decisions/congestion-control.md) | 2027-01-08 | Each loop finds the rate that the store accepts with CUBIC, and paces a throttled prefix by itself. |  |
@@ -148,6 +148,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [overload-trial](measurements/overload-trial.md) | 2027-01-09 | Whether holders keep their leases on twelve servers that share four CPUs. |  |
 | [postgres-comparison](measurements/postgres-comparison.md) | 2027-01-08 | The job cycle on PostgreSQL and on Wayline, with and without batches. |  |
 | [review-of-changed-tests-0-5](measurements/review-of-changed-tests-0-5.md) | 2027-01-10 | A review of each test and checker changed since 0.4.0 restored nine checks, none of which then found a bug, and left three gaps. |  |
+| [review-of-changed-tests-rebuild](measurements/review-of-changed-tests-rebuild.md) | 2027-01-10 | Most changed tests are as strict as before. Two changes to the tests of network partitions hide regressions, and three smaller ones lose coverage. |  |
 | [review](measurements/review.md) | 2027-01-08 | A model's review of changed fault tests, the S3 adapter, the transports and first use. |  |
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
@@ -195,6 +196,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
 | [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) | 2027-01-10 | A process that has a named pipe open only for reading is now an output filter. |  |
 | [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) (the rule on process groups) |
+| [work-handed-to-another-thread](bugs/cli/work-handed-to-another-thread.md) | 2027-01-10 | A failed handler's work outlived its key after a hand-off |  |
 | [worker-starts-task-after-stop](bugs/cli/worker-starts-task-after-stop.md) | 2027-01-09 | `work` and the Java worker started a task after their stop |  |
 
 ### cluster
@@ -283,6 +285,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [departed-waiters-fill-limit](bugs/leases/departed-waiters-fill-limit.md) | 2027-01-09 | Waiters that had given up filled the limit of waiters |  |
 | [descriptor-limit-fences-holders](bugs/leases/descriptor-limit-fences-holders.md) | 2027-01-09 | A server without file descriptors fences healthy holders |  |
 | [expiry-late-after-restart](bugs/leases/expiry-late-after-restart.md) | 2027-01-09 | A dead holder's key expired a whole retention late |  |
+| [frozen-candidates-block-reconnection](bugs/leases/frozen-candidates-block-reconnection.md) | 2027-01-10 | Handshakes with a frozen server blocked the reconnection |  |
 | [isolated-server-expires-held-leases](bugs/leases/isolated-server-expires-held-leases.md) | 2027-01-09 | A server without peer links expired the leases of healthy holders |  |
 | [live-holder-gets-no-grace](bugs/leases/live-holder-gets-no-grace.md) | 2027-01-09 | A live holder got no time to renew after three kinds of fault |  |
 | [new-server-fences-holders](bugs/leases/new-server-fences-holders.md) | 2027-01-09 | A new server without contact ended the leases that its peers renewed |  |
