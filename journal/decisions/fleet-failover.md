@@ -1,7 +1,7 @@
 # The fleet's failover
 
 - Date: 2027-01-10
-- Summary: With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; the first two are removed.
+- Summary: With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; without the first two it takes 4 to 6 s in place of 7 s and more, and still misses its 3 s.
 
 ## Problem
 
@@ -48,6 +48,28 @@ Recovery ends once under a third of a percent of the calls take over 1 s: about 
 
 A suspicion is cheap when it is wrong. The old connection stays open, the new one is cancelled if the old answers first, and both delays grow with recent latencies.
 The first version also suspected a server for waits alone, and when the client's own loop was late, which answers a lack of CPU time with more connections. A test of 3,000 waiters failed with it on a starved machine; that this was the cause is inferred.
+
+## Result
+
+All changes but the bench's, against the same commit (8d0cdac1) with them reverted. `packed`, the whole fleet on a quiet machine of 32 cores, alternated. The workload was `peak-failover.json`
+shortened to 82 s, with a fifth of its preload and faults of 11 to 12 s at seconds 3, 42 and 70. So these are not runs of that file, and `objects` was not run.
+
+| | Without | With | Limit |
+|---|---|---|--:|
+| Kill, s | 16.5*, 8.4, 12.1 | 5.7, 3.8, 4.2 | 3 |
+| Pause, s | 22.1*, 8.6, 14.9 | 5.0, 5.4, 5.5 | 3 |
+| Isolation, s | over 10*, 6.8, over 10 | 4.4, 5.6, 4.1 | 3 |
+| Unhealthy after a kill's or a pause's end, worst, s | 10.1*, 0.8, 1.8 | 0.9, 0.1, 0.7 | 1.5 |
+| Wait p99, s | 7.6*, 3.1, 4.5 | 2.6, 2.5, 2.6 | 1.5 |
+| Lost leases | 51*, 0, 1 | 0, 0, 0 | 0 |
+| Most connections of a survivor, in the fault that was sampled | 18,400 to 18,900 | 15,700 to 16,100 | |
+
+\* With 2.6% steal time. No run had a failed call, an interrupted job or a violation.
+
+**The limit of 3 s is missed.** A cycle still cost about 0.75 ms outside the faults, so the load alone takes 6 of the survivors' 8 cores. With the compiler and the collector they used 7 to 8 for the first 3 s.
+In those seconds an acknowledgement took up to 0.6 s longer at the client than in the server, which includes its handshake and any lag of the generators.
+Lack of CPU time is therefore the likely remainder, but that is only partly shown. At 0.4 of the fleet and half the rate, on a busy machine with 2 cores a server, a kill took 1.7 s, but a pause still 4.2 s and an isolation 5.3 s.
+That run preceded the fix of the two connections after a return.
 
 ## Not built
 
