@@ -45,7 +45,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
 | [fewer-calls](decisions/fewer-calls.md) | 2027-01-10 | A worker sends its next long poll in the packet of its completion, and a consumer's ack can wait for messages. Routing every busy consumer to the owner was reverted. |  |
 | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) | 2027-01-10 | After any unsuccessful attempt, a handler's threads are interrupted and its subprocesses killed. Work that may be another handler's keeps the key, but is not ended. |  |
-| [fleet-failover](decisions/fleet-failover.md) | 2027-01-10 | With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; the first two are removed. |  |
+| [fleet-failover](decisions/fleet-failover.md) | 2027-01-10 | With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; without the first two it takes 4 to 6 s in place of 7 s and more, and still misses its 3 s. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
 | [generator-cost](decisions/generator-cost.md) | 2027-01-10 | Logical clients became callbacks on polling event loops and the history is checked after the run, which made a generator 1.7 to 2.4 times as cheap; it exits with 3 when its own delays affect a result. |  |
 | [goodput-under-overload](decisions/goodput-under-overload.md) | 2027-01-10 | Producers follow a congestion signal, enqueues are refused at once or not at all, and a completion with `next` waits as new work. |  |
