@@ -75,6 +75,10 @@ final class ServerLoops implements AutoCloseable {
     peers.followStoreLatency(node::getStoreLatencyMicros);
     WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
     server.getMetrics().addStoreMetrics(storeMetrics);
+    for (int index = 0; index < loops.size(); index++) {
+      server.getMetrics().addLoopMetrics(Integer.toString(index), loops.get(index).getEventLoop());
+    }
+    server.getMetrics().addLoopMetrics("control", controlGroup);
     return server;
   }
 

@@ -48,6 +48,16 @@ public final class Counters {
     EVACUATED_ROWS,
     SEGMENT_READS,
     COMMANDS,
+    /** Completions that reached their root. The five stages below add up to their time. */
+    COMPLETIONS,
+    /** From the request's arrival: the waits for loops and for admission. */
+    COMPLETION_ADMISSION_MILLISECONDS,
+    /** The loads of the root and its rows. */
+    COMPLETION_LOAD_MILLISECONDS,
+    COMPLETION_COMMIT_WAIT_MILLISECONDS,
+    COMPLETION_WRITE_MILLISECONDS,
+    /** From the commit to the reply, which waits for that of its {@code next}. */
+    COMPLETION_REPLY_MILLISECONDS,
     /** Calls that were refused because the memory for resident state was used up. */
     MEMORY_REFUSALS,
     /** Roots that were not loaded, or were unloaded, because the server could not hold them. */

@@ -6,6 +6,9 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.admission.Priorities;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.metrics.CompletionTimer;
+import dev.wayline.core.metrics.Counters;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Cancellable.Reason;
@@ -54,6 +57,7 @@ public final class Call implements CallView {
   boolean hasFutureId;
 
   private @Nullable Cancellable deadlineTimer;
+  private @Nullable CompletionTimer stageTimer;
   private MemoryPool.@Nullable Reservation replyMemory;
   private Cancellable waitTimer = Cancellable.NONE;
   private Runnable onWaitEnd = Runnables.doNothing();
@@ -315,6 +319,28 @@ public final class Call implements CallView {
     }
   }
 
+  /** Times the stages of a completion, which has just reached its root. */
+  void startStageTimer(Counters counters) {
+    if (command.hasComplete() && stageTimer == null) {
+      stageTimer = new CompletionTimer(counters, arrivalMillis);
+      endStage(Counter.COMPLETION_ADMISSION_MILLISECONDS);
+    }
+  }
+
+  void endStage(Counter stage) {
+    if (stageTimer != null) {
+      stageTimer.endStage(stage, loop.getMonotonicMillis());
+    }
+  }
+
+  /** Notes that the commit that began at {@code startMillis} has confirmed the reply. */
+  void recordCommit(long startMillis) {
+    if (stageTimer != null) {
+      stageTimer.endStage(Counter.COMPLETION_COMMIT_WAIT_MILLISECONDS, startMillis);
+      endStage(Counter.COMPLETION_WRITE_MILLISECONDS);
+    }
+  }
+
   public void setFinishListener(Runnable listener) {
     onFinish = listener;
   }
@@ -366,6 +392,7 @@ public final class Call implements CallView {
       return;
     }
     isFinished = true;
+    endStage(Counter.COMPLETION_REPLY_MILLISECONDS);
     if (deadlineTimer != null) {
       deadlineTimer.cancel();
     }

@@ -317,6 +317,7 @@ final class CommitLoop implements CommitLog.Member {
       CommitWaiters waiters = commit.waiters();
       if (!waiters.calls.isEmpty()) {
         listener.onCallsConfirmed();
+        waiters.calls.forEach(call -> call.recordCommit(commit.startMillis()));
       }
       if (waiters.expectedReleaseKey != null) {
         expectedReleaseKey = waiters.expectedReleaseKey;

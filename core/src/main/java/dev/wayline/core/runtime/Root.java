@@ -8,6 +8,7 @@ import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.expiry.FailoverGraceCutoff;
 import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.memory.StateMemory;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
@@ -240,6 +241,7 @@ public final class Root implements RootView, Effects.Host {
   public void confirmReply(Call call, Runnable finishCall) {
     call.clearWaitListener();
     call.markInFlight();
+    call.endStage(Counter.COMPLETION_LOAD_MILLISECONDS);
     waiters.calls.add(call);
     waiters.actions.add(finishCall);
     requestCommit();

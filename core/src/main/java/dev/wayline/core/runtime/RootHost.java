@@ -110,6 +110,7 @@ public final class RootHost {
           target.getOpenCalls().removeCall(call);
         });
     call.startDeadlineTimer();
+    call.startStageTimer(storage.counters());
     cache.submitCall(call, dataBytes);
     if (call.getRootId().isSingleKey()) {
       recentKeys.addLast(cache);

@@ -16,6 +16,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,6 +34,7 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The metrics of one server. It is thread-safe. */
@@ -40,6 +42,7 @@ public final class Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final LoopTimeCollector loopTimes = new LoopTimeCollector();
   private final Histogram durations =
       Histogram.builder()
           .name("wayline_call_duration_seconds")
@@ -101,6 +104,8 @@ public final class Metrics {
     JvmMemoryMetrics.builder().register(registry);
     JvmBufferPoolMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
+    JvmCompilationMetrics.builder().register(registry);
+    registry.register(loopTimes);
     ProcessCollector.registerMetrics(registry);
     GaugeWithCallback.builder()
         .name("wayline_heap_after_gc_bytes")
@@ -131,6 +136,10 @@ public final class Metrics {
 
   public void addStoreMetrics(StoreMetrics store) {
     store.registerWith(registry);
+  }
+
+  public void addLoopMetrics(String loopName, Executor loop) {
+    loop.execute(() -> loopTimes.addCurrentThread(loopName));
   }
 
   public void recordRefusal(FailureCode code) {

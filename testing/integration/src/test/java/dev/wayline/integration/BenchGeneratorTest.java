@@ -53,6 +53,9 @@ class BenchGeneratorTest {
     assertThat(report.get("generator_delay_p90_ms").asDouble()).isGreaterThan(25);
     assertThat(report.get("server_latency_mean_ms").asDouble()).isPositive();
     assertThat(report.get("client_extra_latency_mean_ms").isNumber()).isTrue();
+    assertThat(report.at("/completion_mean/write_ms").asDouble()).isPositive();
+    assertThat(report.at("/server_times/0/computing").asDouble()).isPositive();
+    assertThat(report.at("/latencies/delivery (tasks)/max_ms").asDouble()).isPositive();
     assertThat(report.get("violations").asLong()).isZero();
   }
 

@@ -28,7 +28,7 @@ record QueueConsumer(
       if (scheduledMicros == Payloads.UNSCHEDULED) {
         measurements.recordBacklogDelivery(nowMicros - coldStartMicros);
       } else {
-        measurements.recordDelivery(scheduledMicros, nowMicros, nowMicros - scheduledMicros);
+        measurements.recordFollowUpDelivery(scheduledMicros, nowMicros);
       }
     }
   }

@@ -19,6 +19,8 @@ public final class Measurements {
   // Histograms.
   static final String WAIT = "wait";
   static final String DELIVERY = "delivery";
+  static final String TASK_DELIVERY = "delivery (tasks)";
+  static final String FOLLOW_UP_DELIVERY = "delivery (follow-ups)";
   static final String CYCLE_LATENCY = "cycle latency";
   static final String CALM_CYCLE_LATENCY = "cycle latency (calm)";
   static final String CALM_WAIT = "wait (calm)";
@@ -72,8 +74,17 @@ public final class Measurements {
     recordFigure(CYCLE_LATENCY, CALM_CYCLE_LATENCY, scheduledMicros, endMicros, latencyMicros);
   }
 
-  public void recordDelivery(long scheduledMicros, long deliveredMicros, long delayMicros) {
+  void recordTaskDelivery(long scheduledMicros, long deliveredMicros, long delayMicros) {
     recordFigure(DELIVERY, CALM_DELIVERY, scheduledMicros, deliveredMicros, delayMicros);
+    if (window.overlapsInterval(scheduledMicros, deliveredMicros)) {
+      recordValue(TASK_DELIVERY, delayMicros);
+    }
+  }
+
+  public void recordFollowUpDelivery(long scheduledMicros, long deliveredMicros) {
+    long delayMicros = deliveredMicros - scheduledMicros;
+    recordFigure(DELIVERY, CALM_DELIVERY, scheduledMicros, deliveredMicros, delayMicros);
+    recordDuration(FOLLOW_UP_DELIVERY, scheduledMicros, deliveredMicros);
   }
 
   public void recordBacklogDelivery(long sinceColdStartMicros) {

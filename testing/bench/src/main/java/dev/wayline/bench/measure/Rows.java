@@ -49,6 +49,11 @@ public record Rows(List<Map<String, Double>> rows) {
     return getMean(counter.getColumnName());
   }
 
+  /** Leaves out the seconds without a value. */
+  double getMeanOfKnown(String column) {
+    return streamColumn(column).filter(Double::isFinite).average().orElse(Double.NaN);
+  }
+
   double getMaximum(String column) {
     return streamColumn(column).filter(Double::isFinite).max().orElse(Double.NaN);
   }

@@ -100,7 +100,7 @@ public final class TaskLedger {
       attempt.blockedMicros = delivery.micros() - task.scheduledMicros - delayMicros;
       if (!task.wasDelivered) {
         task.wasDelivered = true;
-        measurements.recordDelivery(task.scheduledMicros, delivery.micros(), delayMicros);
+        measurements.recordTaskDelivery(task.scheduledMicros, delivery.micros(), delayMicros);
       }
     }
   }

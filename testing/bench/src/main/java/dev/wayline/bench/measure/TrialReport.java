@@ -82,6 +82,7 @@ public final class TrialReport {
               output.println();
             });
     output.println();
+    new ServerReport(rows, serverCount).printTables(output);
   }
 
   public ObjectNode toJson() {
@@ -111,6 +112,8 @@ public final class TrialReport {
     new GeneratorReport(snapshot, rows).addFigures(report);
     addBacklog(report);
     addResources(report);
+    addLatencies(report.putObject("latencies"));
+    new ServerReport(rows, serverCount).addFigures(report);
     addRateSteps(report.putArray("rate_steps"));
     ArrayNode hotLeases = report.putArray("hot_leases");
     workload.groupHotLeasesByKey().keySet().forEach(key -> addHotLease(hotLeases.addObject(), key));
@@ -179,6 +182,16 @@ public final class TrialReport {
     putFigure(report, "store_throttled_fraction", throttledRate / selected.getStoreRequestRate());
     report.put("seconds", selected.rows().size());
     return report;
+  }
+
+  private void addLatencies(ObjectNode report) {
+    for (String histogram : snapshot.histograms().keySet()) {
+      ObjectNode latency = report.putObject(histogram);
+      putPercentile(latency, "p50_ms", histogram, 50);
+      putPercentile(latency, "p90_ms", histogram, 90);
+      putPercentile(latency, "p99_ms", histogram, 99);
+      putPercentile(latency, "max_ms", histogram, 100);
+    }
   }
 
   private void addBacklog(ObjectNode report) {

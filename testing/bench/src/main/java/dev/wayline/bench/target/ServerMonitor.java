@@ -2,6 +2,7 @@ package dev.wayline.bench.target;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wayline.bench.measure.ServerFigure;
 import dev.wayline.bench.measure.Usage;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslProvider;
@@ -37,16 +38,7 @@ final class ServerMonitor implements AutoCloseable {
           Usage.STORE_WRITTEN_BYTES,
           Usage.COMMANDS);
 
-  private static final String CPU_SECONDS = "process_cpu_seconds_total";
-  private static final String HEAP_BYTES = "wayline_heap_after_gc_bytes";
-  private static final String CALL_COUNT = "wayline_call_duration_seconds_count";
-  private static final String CALL_SECONDS = "wayline_call_duration_seconds_sum";
-
-  /** Of the calls, it matches only those of {@link Usage#SERVER_ACK_CALLS}. */
-  private static final Pattern METRIC =
-      Pattern.compile(
-          "(?m)^(%s|%s|(?:%s|%s)(?=\\{operation=\"(?:ack|complete)\"))(?:\\{.*})? (\\S+)$"
-              .formatted(CPU_SECONDS, HEAP_BYTES, CALL_COUNT, CALL_SECONDS));
+  private static final Pattern SERIES = Pattern.compile("(?m)^(\\w+)(\\{.*}|) (\\S+)$");
 
   /** Short enough that a paused server does not delay the timeline's next row. */
   private static final Duration TIMEOUT = Duration.ofMillis(400);
@@ -73,19 +65,33 @@ final class ServerMonitor implements AutoCloseable {
     http = builder.build();
   }
 
-  /** Sets the servers' CPU time, call durations and heap in {@code usage}. */
+  /** Sets each {@link ServerFigure}, and the servers' CPU time, call durations and heap. */
   void sampleMetrics(List<String> endpoints, Usage usage) {
+    Map<String, String> bodies = fetchBodies(endpoints, "/metrics");
     DoubleStream.Builder heapBytes = DoubleStream.builder();
-    for (var entry : fetchBodies(endpoints, "/metrics").entrySet()) {
-      Map<String, Double> metrics = parseMetrics(entry.getValue());
-      addIncrease(
-          entry.getKey(),
-          Usage.SERVER_CPU_MS,
-          1000 * metrics.getOrDefault(CPU_SECONDS, Double.NaN));
-      addIncrease(entry.getKey(), Usage.SERVER_ACK_CALLS, metrics.getOrDefault(CALL_COUNT, 0.0));
-      addIncrease(
-          entry.getKey(), Usage.SERVER_ACK_CALL_MS, 1000 * metrics.getOrDefault(CALL_SECONDS, 0.0));
-      heapBytes.add(metrics.getOrDefault(HEAP_BYTES, Double.NaN));
+    for (int index = 0; index < endpoints.size(); index++) {
+      String endpoint = endpoints.get(index);
+      Map<String, Map<String, Double>> metrics = parseMetrics(bodies.getOrDefault(endpoint, ""));
+      for (ServerFigure figure : ServerFigure.values()) {
+        String column = figure.getColumnName(index);
+        if (figure.isGauge()) {
+          usage.gauges().put(column, metrics.isEmpty() ? Double.NaN : figure.computeValue(metrics));
+          continue;
+        }
+        if (!metrics.isEmpty()) {
+          addIncrease(endpoint, column, figure.computeValue(metrics));
+        }
+        usage.totals().put(column, totals.getOrDefault(column, 0.0));
+      }
+      if (!metrics.isEmpty()) {
+        addIncrease(endpoint, Usage.SERVER_CPU_MS, ServerFigure.CPU_MS.computeValue(metrics));
+        addIncrease(endpoint, Usage.SERVER_ACK_CALLS, sumAckCalls(metrics, "count"));
+        addIncrease(endpoint, Usage.SERVER_ACK_CALL_MS, 1000 * sumAckCalls(metrics, "sum"));
+        metrics
+            .getOrDefault("wayline_heap_after_gc_bytes", Map.of())
+            .values()
+            .forEach(heapBytes::add);
+      }
     }
     for (String column :
         List.of(Usage.SERVER_CPU_MS, Usage.SERVER_ACK_CALLS, Usage.SERVER_ACK_CALL_MS)) {
@@ -128,13 +134,27 @@ final class ServerMonitor implements AutoCloseable {
     totals.merge(column, value < previous ? value : value - previous, Double::sum);
   }
 
-  private static Map<String, Double> parseMetrics(String body) {
-    return METRIC
+  /** Returns the values by metric name, and then by labels. */
+  private static Map<String, Map<String, Double>> parseMetrics(String body) {
+    return SERIES
         .matcher(body)
         .results()
         .collect(
-            Collectors.toMap(
-                match -> match.group(1), match -> Double.valueOf(match.group(2)), Double::sum));
+            Collectors.groupingBy(
+                match -> match.group(1),
+                Collectors.toMap(
+                    match -> match.group(2),
+                    match -> Double.valueOf(match.group(3).replace("Inf", "Infinity")))));
+  }
+
+  private static double sumAckCalls(Map<String, Map<String, Double>> metrics, String suffix) {
+    return metrics
+        .getOrDefault("wayline_call_duration_seconds_" + suffix, Map.of())
+        .entrySet()
+        .stream()
+        .filter(series -> series.getKey().matches("\\{operation=\"(ack|complete)\".*"))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
   }
 
   private Map<String, String> fetchBodies(List<String> endpoints, String path) {
