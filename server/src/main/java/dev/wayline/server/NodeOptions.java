@@ -18,16 +18,6 @@ import picocli.CommandLine.Option;
 
 /** The flags of {@code wayline server} that configure its {@link Node}. */
 final class NodeOptions {
-  /**
-   * Lets busy shards of a {@code packed} bucket share their writes, which saves writes, bytes and
-   * latency. It is off until it has passed the tests of faults on real processes, so turn it on
-   * only for a benchmark. See journal/decisions/commit-log.md.
-   */
-  static final CommitLogMode COMMIT_LOG_MODE =
-      Boolean.getBoolean("wayline.unsupported.commitLog")
-          ? CommitLogMode.UNDER_LOAD
-          : CommitLogMode.NEVER;
-
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
@@ -95,6 +85,6 @@ final class NodeOptions {
         NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
         NodeConfig.DEFAULT_CHUNK_BYTES,
         CoreLimits.forHeap(Runtime.getRuntime().maxMemory()),
-        COMMIT_LOG_MODE);
+        CommitLogMode.UNDER_LOAD);
   }
 }

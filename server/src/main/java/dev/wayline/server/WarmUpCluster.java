@@ -8,6 +8,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.LocalState;
@@ -271,7 +272,7 @@ final class WarmUpCluster implements WarmUp {
             limits.segmentBytes(),
             PARTITION_WORK_PER_SECOND,
             limits.shrinkDelayMillis()),
-        NodeOptions.COMMIT_LOG_MODE);
+        CommitLogMode.UNDER_LOAD);
   }
 
   private static HostAndPort toHostAndPort(InetSocketAddress address) {

@@ -30,7 +30,7 @@ class CleanupTest extends ClusterFixture {
     JobCycle.runCycle(client, "job", 1, BLOB_BYTES);
     JobCycle.runCycle(client, "job", 2, BLOB_BYTES);
     long token = client.acquireToken("interrupted");
-    WriteRule rule = WriteRule.of(WriteRule.Action.DROP_REQUEST, "/(key|shard|queue)/");
+    WriteRule rule = WriteRule.of(WriteRule.Action.DROP_REQUEST, "/(key|shard|queue|log)/");
     cluster.getStore().addWriteRule(rule);
     for (Request request :
         List.of(

@@ -339,9 +339,11 @@ record SampleBucket(LocalCluster cluster, TestClient client) {
   }
 
   private void dropWrites(String queue, int partitionIndex) {
-    String pattern =
+    String rootName =
         ObjectNames.getRootName(
             new BucketReader(cluster.getStore()).getPartitionRoot(queue, partitionIndex));
+    // Without logs, the other shards continue by CAS.
+    String pattern = rootName + "|/log/";
     cluster.getStore().addWriteRule(WriteRule.of(WriteRule.Action.DROP_REQUEST, pattern));
   }
 

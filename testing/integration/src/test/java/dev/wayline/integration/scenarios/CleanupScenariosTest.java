@@ -61,7 +61,7 @@ final class CleanupScenariosTest {
       String oldSha256 =
           scenario.applyRequest(0, createPutState("key", token, "old")).getPutState().getSha256();
       String newSha256 = Hashing.sha256().hashBytes(value.asReadOnlyByteBuffer()).toString();
-      WriteRule rule = WriteRule.of(WriteRule.Action.HOLD_REQUEST, Scenario.ROOT_PATTERN);
+      WriteRule rule = WriteRule.of(WriteRule.Action.HOLD_REQUEST, Scenario.COMMIT_PATTERN);
       CountDownLatch ruleInstalled = new CountDownLatch(1);
       StateSource source =
           createSource(
@@ -127,7 +127,7 @@ final class CleanupScenariosTest {
               keyCount, index -> tokensA[index] = scenario.acquireToken(0, "key" + index, 5_000))
           .get();
       WriteRule rule =
-          WriteRule.of(WriteRule.Action.HOLD_REQUEST, Scenario.ROOT_PATTERN)
+          WriteRule.of(WriteRule.Action.HOLD_REQUEST, Scenario.COMMIT_PATTERN)
               .withCaller(scenario.cluster.getAccessKeyId(0));
       scenario.store.addWriteRule(rule);
       ExchangeClient clientA =

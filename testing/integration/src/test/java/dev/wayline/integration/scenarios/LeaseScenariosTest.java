@@ -65,7 +65,7 @@ final class LeaseScenariosTest {
       long tokenA = scenario.acquireToken(0, "key", 120_000);
       Future<Reply> waiterB = startWaiter(scenario, "key");
       Thread.sleep(10_000);
-      WriteRule rule = WriteRule.of(WriteRule.Action.HOLD_REPLY, Scenario.ROOT_PATTERN);
+      WriteRule rule = WriteRule.of(WriteRule.Action.HOLD_REPLY, Scenario.COMMIT_PATTERN);
       scenario.store.addWriteRule(rule);
 
       Future<Response> releaseA =

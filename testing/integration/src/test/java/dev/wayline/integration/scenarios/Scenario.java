@@ -32,8 +32,8 @@ import java.util.stream.IntStream;
 
 /** The cluster, clients and threads of one test. */
 final class Scenario implements AutoCloseable {
-  /** Matches the name of every key's and every queue's root object. */
-  static final String ROOT_PATTERN = "/(key|shard|queue)/";
+  /** Matches the root object of every key and queue, and the log entries of shards. */
+  static final String COMMIT_PATTERN = "/(key|shard|queue|log)/";
 
   private static final Semaphore START_PERMITS =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 8), true);

@@ -163,7 +163,7 @@ final class StoreScenariosTest {
   /** Sends {@code request} while the store drops its responses, then again through server 1. */
   private static Response retryLostResponse(
       Scenario scenario, Request request, Callable<?> beforeRetry) throws Exception {
-    WriteRule rule = WriteRule.of(WriteRule.Action.DROP_REPLY, Scenario.ROOT_PATTERN);
+    WriteRule rule = WriteRule.of(WriteRule.Action.DROP_REPLY, Scenario.COMMIT_PATTERN);
     scenario.store.addWriteRule(rule);
     CompletableFuture<Reply> first = new CompletableFuture<>();
     scenario.getClient(0).getExchangeClient().send(request, Duration.ofSeconds(2), first::complete);
