@@ -75,7 +75,12 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   public void onRequest(Request request, RequestMemory memory) {
     try {
       stream.connection.checkNotDrained();
-      startCall(authenticateBatch(), request, memory);
+      Caller caller = authenticateBatch();
+      if (dev.wayline.transport.Trial.getSetting(4) == 1) {
+        gateway.getLoop().execute(() -> startCall(caller, request, memory));
+      } else {
+        startCall(caller, request, memory);
+      }
     } catch (RefusedException exception) {
       memory.release();
       onRefusal(request.getCallId(), exception.getFailure());

@@ -35,7 +35,9 @@ public final class PeerNetwork {
   public PeerNetwork(EventLoop controlLoop, SecurityConfig security) {
     this.controlLoop = controlLoop;
     this.security = security;
-    this.nextTick = new TickExecutor(controlLoop, this::getTickMicros);
+    Executor ticks = new TickExecutor(controlLoop, this::getTickMicros);
+    this.nextTick =
+        task -> (dev.wayline.transport.Trial.getSetting(3) == 0 ? ticks : controlLoop).execute(task);
     this.client = new PeerClient(controlLoop, security);
   }
 
