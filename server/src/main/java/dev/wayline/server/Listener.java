@@ -120,7 +120,6 @@ final class Listener extends ChannelInitializer<Channel> {
   private void startReading(ClientConnection connection) {
     Channel channel = connection.getChannel();
     configureSocket(channel.config());
-    dev.wayline.transport.Tick.markAsClient(channel);
     channel.pipeline().addLast(createHandler.apply(connection));
     channel.config().setAutoRead(true);
   }

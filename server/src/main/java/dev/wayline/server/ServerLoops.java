@@ -11,7 +11,6 @@ import dev.wayline.server.metrics.StoreMetrics;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.store.S3StoreFactory;
 import dev.wayline.transport.NettyTransport;
-import dev.wayline.transport.Tick;
 import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -24,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 final class ServerLoops implements AutoCloseable {
   private final ServerConfig config;
   private final ServerHooks hooks;
-  private final Tick tick = new Tick();
   private final EventLoopGroup group;
   private final EventLoopGroup controlGroup;
   private final List<NettyLoop> loops;
@@ -41,12 +39,11 @@ final class ServerLoops implements AutoCloseable {
       Thread.UncaughtExceptionHandler onException) {
     this.config = config;
     this.hooks = hooks;
-    this.group = NettyTransport.createEventLoopGroup(threadCount, threadName, tick);
-    this.controlGroup = NettyTransport.createEventLoopGroup(1, threadName + "-control", tick);
+    this.group = NettyTransport.createEventLoopGroup(threadCount, threadName);
+    this.controlGroup = NettyTransport.createEventLoopGroup(1, threadName + "-control");
     UncaughtExceptions.setHandler(group, onException);
     UncaughtExceptions.setHandler(controlGroup, onException);
-    // The control loop's timers stay exact, because the loops' lag counts from their deadlines.
-    this.loops = NettyLoop.wrapGroup(group, tick::alignDelayNanos);
+    this.loops = NettyLoop.wrapGroup(group);
     NettyLoop controlLoop = NettyLoop.wrapGroup(controlGroup).getFirst();
     this.peers = new PeerNetwork(controlLoop.getEventLoop(), config.security());
     for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
@@ -76,8 +73,6 @@ final class ServerLoops implements AutoCloseable {
             new WaylineNode(
                 nodeConfig, resources, FeatureLevel.LATEST, localState, config.memory(), warmUp));
     peers.followStoreLatency(node::getStoreLatencyMicros);
-    loops.forEach(loop -> loop.tick = tick);
-    tick.followStoreLatency(node::getStoreLatencyMicros);
     WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
     server.getMetrics().addStoreMetrics(storeMetrics);
     for (int index = 0; index < loops.size(); index++) {

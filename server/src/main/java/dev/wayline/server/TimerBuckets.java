@@ -7,7 +7,6 @@ import io.netty.util.collection.LongObjectMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,6 @@ final class TimerBuckets {
   private static final long MAX_GRANULARITY_MILLIS = 64;
 
   private final ScheduledExecutorService loop;
-  private final LongUnaryOperator toDelayNanos;
   private final LongSupplier monotonicMillis;
   private final LongObjectMap<Timer> buckets = new LongObjectHashMap<>();
 
@@ -39,10 +37,7 @@ final class TimerBuckets {
     }
   }
 
-  /** {@code toDelayNanos} converts a bucket's delay from milliseconds, and may lengthen it. */
-  TimerBuckets(
-      ScheduledExecutorService loop, LongSupplier monotonicMillis, LongUnaryOperator toDelayNanos) {
-    this.toDelayNanos = toDelayNanos;
+  TimerBuckets(ScheduledExecutorService loop, LongSupplier monotonicMillis) {
     this.loop = loop;
     this.monotonicMillis = monotonicMillis;
   }
@@ -58,10 +53,7 @@ final class TimerBuckets {
       head = new Timer();
       buckets.put(key, head);
       var _ =
-          loop.schedule(
-              () -> runBucket(key),
-              toDelayNanos.applyAsLong(deadlineMillis - nowMillis),
-              TimeUnit.NANOSECONDS);
+          loop.schedule(() -> runBucket(key), deadlineMillis - nowMillis, TimeUnit.MILLISECONDS);
     }
     Timer timer = new Timer();
     timer.task = task;

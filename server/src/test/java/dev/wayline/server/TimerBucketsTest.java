@@ -16,8 +16,7 @@ class TimerBucketsTest {
   @Test
   void runsUncancelledTimersInOrderAndNeverEarly() {
     channel.freezeTime();
-    TimerBuckets timers =
-        new TimerBuckets(channel.eventLoop(), () -> nowMillis, TimeUnit.MILLISECONDS::toNanos);
+    TimerBuckets timers = new TimerBuckets(channel.eventLoop(), () -> nowMillis);
     timers.scheduleTask(10_000, () -> events.add("first"));
     timers.scheduleTask(10_000, () -> events.add("cancelled")).cancel();
     timers.scheduleTask(10_001, () -> timers.scheduleTask(0, () -> events.add("nested")));

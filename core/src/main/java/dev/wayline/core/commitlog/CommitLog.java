@@ -187,9 +187,7 @@ public final class CommitLog {
     }
     isEntryScheduled = true;
     long delayMillis = nextStartMillis - loop.getMonotonicMillis();
-    if (loop.tryRunAfterBatch(intervalMillis.getAsLong(), this::startEntry)) {
-      nextStartMillis = 0;
-    } else if (delayMillis > 0) {
+    if (delayMillis > 0) {
       entryTimer = loop.schedule(delayMillis, this::startEntry);
     } else {
       // The loop's queued tasks may add to it.

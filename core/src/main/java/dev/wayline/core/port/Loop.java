@@ -13,14 +13,9 @@ public interface Loop {
 
   /**
    * Runs {@code task} on this loop, no earlier than {@code delayMillis} from now. If a task of
-   * {@link #execute} calls this with a delay of 0, the loop first reads its sockets.
+   * {@link #execute} calls this, the loop first reads its sockets, even with a delay of 0.
    */
   Cancellable schedule(long delayMillis, Runnable task);
-
-  /** Returns false if the loop reads no input in batches. */
-  default boolean tryRunAfterBatch(long intervalMillis, Runnable task) {
-    return false;
-  }
 
   /**
    * Returns monotonic time, which is never negative. Every loop of a server has the same origin.

@@ -75,12 +75,7 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   public void onRequest(Request request, RequestMemory memory) {
     try {
       stream.connection.checkNotDrained();
-      Caller caller = authenticateBatch();
-      if (dev.wayline.transport.Trial.getSetting(4) == 1) {
-        gateway.getLoop().execute(() -> startCall(caller, request, memory));
-      } else {
-        startCall(caller, request, memory);
-      }
+      startCall(authenticateBatch(), request, memory);
     } catch (RefusedException exception) {
       memory.release();
       onRefusal(request.getCallId(), exception.getFailure());

@@ -35,9 +35,7 @@ public final class PeerNetwork {
   public PeerNetwork(EventLoop controlLoop, SecurityConfig security) {
     this.controlLoop = controlLoop;
     this.security = security;
-    Executor ticks = new TickExecutor(controlLoop, this::getTickMicros);
-    this.nextTick =
-        task -> (dev.wayline.transport.Trial.getSetting(3) == 0 ? ticks : controlLoop).execute(task);
+    this.nextTick = new TickExecutor(controlLoop, this::getTickMicros);
     this.client = new PeerClient(controlLoop, security);
   }
 

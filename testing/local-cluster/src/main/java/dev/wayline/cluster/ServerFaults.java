@@ -70,11 +70,6 @@ final class ServerFaults implements ServerHooks {
     }
 
     @Override
-    public boolean tryRunAfterBatch(long intervalMillis, Runnable task) {
-      return delegate.tryRunAfterBatch(intervalMillis, task);
-    }
-
-    @Override
     public long getMonotonicMillis() {
       return delegate.getMonotonicMillis();
     }
