@@ -1,5 +1,6 @@
 package dev.wayline.server;
 
+import dev.wayline.transport.BulkInputDetector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -120,6 +121,7 @@ final class Listener extends ChannelInitializer<Channel> {
   private void startReading(ClientConnection connection) {
     Channel channel = connection.getChannel();
     configureSocket(channel.config());
+    channel.pipeline().addFirst(BulkInputDetector.INSTANCE);
     channel.pipeline().addLast(createHandler.apply(connection));
     channel.config().setAutoRead(true);
   }

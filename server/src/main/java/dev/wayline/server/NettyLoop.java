@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import com.sun.management.OperatingSystemMXBean;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
+import dev.wayline.transport.Tick;
 import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -12,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 
@@ -28,9 +30,9 @@ final class NettyLoop implements Loop {
 
   private volatile LongSupplier inputDelayMillis = () -> 0;
 
-  private NettyLoop(EventLoop eventLoop) {
+  private NettyLoop(EventLoop eventLoop, LongUnaryOperator toDelayNanos) {
     this.eventLoop = eventLoop;
-    this.timers = new TimerBuckets(eventLoop, this::getMonotonicMillis);
+    this.timers = new TimerBuckets(eventLoop, this::getMonotonicMillis, toDelayNanos);
     // Commit IDs and object names must never recur, so a 64-bit seed is too small.
     byte[] seed = new byte[SEED_BYTES];
     new SecureRandom().nextBytes(seed);
@@ -38,7 +40,14 @@ final class NettyLoop implements Loop {
   }
 
   static List<NettyLoop> wrapGroup(EventLoopGroup group) {
-    return Streams.stream(group).map(executor -> new NettyLoop((EventLoop) executor)).toList();
+    return wrapGroup(group, TimeUnit.MILLISECONDS::toNanos);
+  }
+
+  /** {@code toDelayNanos} converts a timer's delay from milliseconds, and may lengthen it. */
+  static List<NettyLoop> wrapGroup(EventLoopGroup group, LongUnaryOperator toDelayNanos) {
+    return Streams.stream(group)
+        .map(executor -> new NettyLoop((EventLoop) executor, toDelayNanos))
+        .toList();
   }
 
   EventLoop getEventLoop() {
@@ -52,6 +61,10 @@ final class NettyLoop implements Loop {
 
   @Override
   public Cancellable schedule(long delayMillis, Runnable task) {
+    // The listener's timers of 1 ms also mean "after the next poll".
+    if (delayMillis <= 1) {
+      Tick.requestPoll();
+    }
     return timers.scheduleTask(delayMillis, task);
   }
 

@@ -11,6 +11,7 @@ import dev.wayline.server.metrics.StoreMetrics;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.store.S3StoreFactory;
 import dev.wayline.transport.NettyTransport;
+import dev.wayline.transport.Tick;
 import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 final class ServerLoops implements AutoCloseable {
   private final ServerConfig config;
   private final ServerHooks hooks;
+  private final Tick tick = new Tick();
   private final EventLoopGroup group;
   private final EventLoopGroup controlGroup;
   private final List<NettyLoop> loops;
@@ -39,13 +41,14 @@ final class ServerLoops implements AutoCloseable {
       Thread.UncaughtExceptionHandler onException) {
     this.config = config;
     this.hooks = hooks;
-    this.group = NettyTransport.createEventLoopGroup(threadCount, threadName);
-    this.controlGroup = NettyTransport.createEventLoopGroup(1, threadName + "-control");
+    this.group = NettyTransport.createEventLoopGroup(threadCount, threadName, tick);
+    this.controlGroup = NettyTransport.createEventLoopGroup(1, threadName + "-control", tick);
     UncaughtExceptions.setHandler(group, onException);
     UncaughtExceptions.setHandler(controlGroup, onException);
-    this.loops = NettyLoop.wrapGroup(group);
+    // The control loop's timers stay exact, because the loops' lag counts from their deadlines.
+    this.loops = NettyLoop.wrapGroup(group, tick::alignDelayNanos);
     NettyLoop controlLoop = NettyLoop.wrapGroup(controlGroup).getFirst();
-    this.peers = new PeerNetwork(controlLoop.getEventLoop(), config.security());
+    this.peers = new PeerNetwork(controlLoop.getEventLoop(), config.security(), tick);
     for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
       EventLoop eventLoop = loop.getEventLoop();
       resources.add(
@@ -72,7 +75,7 @@ final class ServerLoops implements AutoCloseable {
         hooks.decorateNode(
             new WaylineNode(
                 nodeConfig, resources, FeatureLevel.LATEST, localState, config.memory(), warmUp));
-    peers.followStoreLatency(node::getStoreLatencyMicros);
+    tick.followStoreLatency(node::getStoreLatencyMicros);
     WaylineServer server = new WaylineServer(config, connectionPermits, group, loops, peers, node);
     server.getMetrics().addStoreMetrics(storeMetrics);
     for (int index = 0; index < loops.size(); index++) {

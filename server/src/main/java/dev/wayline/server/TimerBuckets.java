@@ -7,6 +7,7 @@ import io.netty.util.collection.LongObjectMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class TimerBuckets {
   private static final long MAX_GRANULARITY_MILLIS = 64;
 
   private final ScheduledExecutorService loop;
+  private final LongUnaryOperator toDelayNanos;
   private final LongSupplier monotonicMillis;
   private final LongObjectMap<Timer> buckets = new LongObjectHashMap<>();
 
@@ -37,7 +39,10 @@ final class TimerBuckets {
     }
   }
 
-  TimerBuckets(ScheduledExecutorService loop, LongSupplier monotonicMillis) {
+  /** {@code toDelayNanos} converts a bucket's delay from milliseconds, and may lengthen it. */
+  TimerBuckets(
+      ScheduledExecutorService loop, LongSupplier monotonicMillis, LongUnaryOperator toDelayNanos) {
+    this.toDelayNanos = toDelayNanos;
     this.loop = loop;
     this.monotonicMillis = monotonicMillis;
   }
@@ -53,7 +58,10 @@ final class TimerBuckets {
       head = new Timer();
       buckets.put(key, head);
       var _ =
-          loop.schedule(() -> runBucket(key), deadlineMillis - nowMillis, TimeUnit.MILLISECONDS);
+          loop.schedule(
+              () -> runBucket(key),
+              toDelayNanos.applyAsLong(deadlineMillis - nowMillis),
+              TimeUnit.NANOSECONDS);
     }
     Timer timer = new Timer();
     timer.task = task;

@@ -1,5 +1,6 @@
 package dev.wayline.server;
 
+import dev.wayline.transport.Tick;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
@@ -28,8 +29,9 @@ final class TestPeer implements AutoCloseable {
   private final PeerTransport client;
 
   TestPeer(SecurityConfig security) {
-    PeerNetwork network = new PeerNetwork(controlGroup.next(), security);
-    network.followStoreLatency(() -> 20_000);
+    Tick tick = new Tick();
+    tick.followStoreLatency(() -> 20_000);
+    PeerNetwork network = new PeerNetwork(controlGroup.next(), security, tick);
     client = network.createTransport(group.next());
   }
 

@@ -1,5 +1,6 @@
 package dev.wayline.server;
 
+import dev.wayline.transport.Tick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -100,7 +101,7 @@ final class TestServer implements AutoCloseable {
             new Semaphore(maxConnectionCount),
             group,
             loops,
-            new PeerNetwork(controlGroup.next(), security),
+            new PeerNetwork(controlGroup.next(), security, new Tick()),
             node);
     server.start(() -> {}, _ -> {});
     this.port = server.getPort();

@@ -16,7 +16,8 @@ class TimerBucketsTest {
   @Test
   void runsUncancelledTimersInOrderAndNeverEarly() {
     channel.freezeTime();
-    TimerBuckets timers = new TimerBuckets(channel.eventLoop(), () -> nowMillis);
+    TimerBuckets timers =
+        new TimerBuckets(channel.eventLoop(), () -> nowMillis, TimeUnit.MILLISECONDS::toNanos);
     timers.scheduleTask(10_000, () -> events.add("first"));
     timers.scheduleTask(10_000, () -> events.add("cancelled")).cancel();
     timers.scheduleTask(10_001, () -> timers.scheduleTask(0, () -> events.add("nested")));

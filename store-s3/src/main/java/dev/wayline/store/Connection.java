@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.transport.Tick;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Bounds the direct memory of an upload. */
   private static final int WRITE_SLICE_BYTES = 256 << 10;
+
+  /** A new connection's receive window, so that one poll finds all of it. */
+  private static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
   private static final byte[] NO_HEAD = {};
 
@@ -102,6 +106,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       written = writeSlice(offset == 0 ? head : NO_HEAD, body.substring(offset, end));
       offset = end;
     } while (offset < body.size() && written.isSuccess());
+    if (!written.isDone()) {
+      Tick.reportTransfer();
+    }
     if (offset < body.size()) {
       ByteString remainder = body.substring(offset);
       written.addListener(
@@ -135,6 +142,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       responseBody.writeBytes(content.content());
       if (content instanceof LastHttpContent) {
         finishResponse(response);
+      } else if (responseBody.writableBytes() > SMALL_RESPONSE_BYTES) {
+        Tick.reportTransfer();
       }
     }
   }

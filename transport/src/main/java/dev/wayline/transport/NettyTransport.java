@@ -18,11 +18,16 @@ public final class NettyTransport {
   private NettyTransport() {}
 
   public static EventLoopGroup createEventLoopGroup(int threadCount, String threadNamePrefix) {
+    return createEventLoopGroup(threadCount, threadNamePrefix, new Tick());
+  }
+
+  public static EventLoopGroup createEventLoopGroup(
+      int threadCount, String threadNamePrefix, Tick tick) {
     var transport = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadNamePrefix),
-        executor -> new ModeratedIoHandler(transport.newHandler(executor)));
+        executor -> new PhasedIoHandler(transport.newHandler(executor), tick));
   }
 
   public static Class<? extends SocketChannel> getSocketChannelClass() {

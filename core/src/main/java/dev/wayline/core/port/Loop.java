@@ -13,7 +13,7 @@ public interface Loop {
 
   /**
    * Runs {@code task} on this loop, no earlier than {@code delayMillis} from now. If a task of
-   * {@link #execute} calls this, the loop first reads its sockets, even with a delay of 0.
+   * {@link #execute} calls this with a delay of 0, the loop first reads its sockets.
    */
   Cancellable schedule(long delayMillis, Runnable task);
 

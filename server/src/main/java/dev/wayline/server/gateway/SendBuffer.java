@@ -2,6 +2,7 @@ package dev.wayline.server.gateway;
 
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.MemoryPool;
+import dev.wayline.transport.Tick;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import java.util.function.Function;
@@ -48,7 +49,14 @@ public final class SendBuffer {
     reservation.addBytes(data.readableBytes());
     int byteCount = data.readableBytes();
     while (data.readableBytes() > SLICE_BYTES) {
-      writer.apply(data.readRetainedSlice(SLICE_BYTES)).addListener(_ -> idleCheckCount = 0);
+      Tick.reportTransfer();
+      writer
+          .apply(data.readRetainedSlice(SLICE_BYTES))
+          .addListener(
+              _ -> {
+                idleCheckCount = 0;
+                Tick.reportTransfer();
+              });
     }
     writer
         .apply(data)

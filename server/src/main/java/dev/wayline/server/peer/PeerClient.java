@@ -1,5 +1,6 @@
 package dev.wayline.server.peer;
 
+import dev.wayline.transport.BulkInputDetector;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
@@ -79,6 +80,7 @@ final class PeerClient implements PeerTransport {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(BulkInputDetector.INSTANCE);
                 if (security.tls() != null) {
                   channel.pipeline().addLast(security.tls().createPeerHandler(channel, address));
                 }

@@ -1,5 +1,6 @@
 package dev.wayline.server.peer;
 
+import dev.wayline.transport.Tick;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
@@ -15,13 +16,10 @@ import java.util.function.LongSupplier;
  * A server's connections to and from its peers. All loops share them, and they live on the control
  * loop, so that a busy loop delays neither heartbeats nor another loop's calls.
  *
- * <p>Every call waits for the store anyway, so the frames of a twentieth of the store's latency
+ * <p>Every call waits for the store anyway, so the frames of one {@link Tick}
  * share a packet and a wake-up. See journal/decisions/peer-links.md.
  */
 public final class PeerNetwork {
-  private static final int TICKS_PER_STORE_WRITE = 20;
-  private static final long MAX_TICK_MICROS = 5000;
-
   final EventLoop controlLoop;
   final SecurityConfig security;
   final Executor nextTick;
@@ -30,17 +28,12 @@ public final class PeerNetwork {
   final AtomicLong queuedBytes = new AtomicLong();
 
   private final PeerClient client;
-  private volatile LongSupplier storeLatencyMicros = () -> 0;
 
-  public PeerNetwork(EventLoop controlLoop, SecurityConfig security) {
+  public PeerNetwork(EventLoop controlLoop, SecurityConfig security, Tick tick) {
     this.controlLoop = controlLoop;
     this.security = security;
-    this.nextTick = new TickExecutor(controlLoop, this::getTickMicros);
+    this.nextTick = new TickExecutor(controlLoop, tick::computeFlushDelayNanos);
     this.client = new PeerClient(controlLoop, security);
-  }
-
-  public void followStoreLatency(LongSupplier latencyMicros) {
-    storeLatencyMicros = latencyMicros;
   }
 
   public PeerTransport createTransport(EventLoop callerLoop) {
@@ -49,10 +42,6 @@ public final class PeerNetwork {
       nextTick.execute(() -> call.sendRequest(address, request));
       return call;
     };
-  }
-
-  private long getTickMicros() {
-    return Math.min(storeLatencyMicros.getAsLong() / TICKS_PER_STORE_WRITE, MAX_TICK_MICROS);
   }
 
   /** Takes a call from its caller's loop to the control loop, and its result back. */

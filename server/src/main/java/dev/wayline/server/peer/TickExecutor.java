@@ -14,15 +14,15 @@ import java.util.function.LongSupplier;
  */
 final class TickExecutor implements Executor {
   private final EventLoop eventLoop;
-  private final LongSupplier intervalMicros;
+  private final LongSupplier delayNanos;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   /** The number of queued tasks, or -1 while no tick is scheduled. */
   private final AtomicInteger taskCount = new AtomicInteger(-1);
 
-  TickExecutor(EventLoop eventLoop, LongSupplier intervalMicros) {
+  TickExecutor(EventLoop eventLoop, LongSupplier delayNanos) {
     this.eventLoop = eventLoop;
-    this.intervalMicros = intervalMicros;
+    this.delayNanos = delayNanos;
   }
 
   @Override
@@ -42,7 +42,7 @@ final class TickExecutor implements Executor {
     if (taskCount.compareAndSet(0, -1)) {
       return;
     }
-    var _ = eventLoop.schedule(this::runTick, intervalMicros.getAsLong(), TimeUnit.MICROSECONDS);
+    var _ = eventLoop.schedule(this::runTick, delayNanos.getAsLong(), TimeUnit.NANOSECONDS);
     int remainingCount = taskCount.getAndSet(0);
     try {
       while (remainingCount > 0) {
