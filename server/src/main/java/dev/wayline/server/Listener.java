@@ -1,6 +1,5 @@
 package dev.wayline.server;
 
-import dev.wayline.transport.BulkInputDetector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -12,6 +11,7 @@ import dev.wayline.server.connection.ConnectionManager;
 import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Tls;
+import dev.wayline.transport.BulkInputDetector;
 import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

@@ -15,6 +15,7 @@ import dev.wayline.transport.Tick;
 import dev.wayline.transport.UncaughtExceptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -42,13 +43,15 @@ final class ServerLoops implements AutoCloseable {
     this.config = config;
     this.hooks = hooks;
     this.group = NettyTransport.createEventLoopGroup(threadCount, threadName, tick);
-    this.controlGroup = NettyTransport.createEventLoopGroup(1, threadName + "-control", tick);
+    this.controlGroup =
+        NettyTransport.createEventLoopGroup(
+            PeerNetwork.computeThreadCount(threadCount), threadName + "-control", tick);
     UncaughtExceptions.setHandler(group, onException);
     UncaughtExceptions.setHandler(controlGroup, onException);
     // The control loop's timers stay exact, because the loops' lag counts from their deadlines.
     this.loops = NettyLoop.wrapGroup(group, tick::alignDelayNanos);
     NettyLoop controlLoop = NettyLoop.wrapGroup(controlGroup).getFirst();
-    this.peers = new PeerNetwork(controlLoop.getEventLoop(), config.security(), tick);
+    this.peers = new PeerNetwork(controlGroup, threadCount, config.security(), tick);
     for (NettyLoop loop : Iterables.concat(loops, List.of(controlLoop))) {
       EventLoop eventLoop = loop.getEventLoop();
       resources.add(
@@ -81,7 +84,11 @@ final class ServerLoops implements AutoCloseable {
     for (int index = 0; index < loops.size(); index++) {
       server.getMetrics().addLoopMetrics(Integer.toString(index), loops.get(index).getEventLoop());
     }
-    server.getMetrics().addLoopMetrics("control", controlGroup);
+    int index = 0;
+    for (EventExecutor thread : controlGroup) {
+      server.getMetrics().addLoopMetrics(index == 0 ? "control" : "control-" + index, thread);
+      index++;
+    }
     return server;
   }
 

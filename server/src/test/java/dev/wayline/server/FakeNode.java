@@ -46,6 +46,9 @@ final class FakeNode implements Node, Service {
   /** A peer call with this payload waits. */
   static final ByteString WAITING_PAYLOAD = ByteString.copyFromUtf8("wait");
 
+  /** A peer call with this payload is a heartbeat. */
+  static final ByteString HEARTBEAT_PAYLOAD = ByteString.copyFromUtf8("heartbeat");
+
   /** The transport treats peer messages as opaque, so payloads travel in an undeclared field. */
   private static final int PAYLOAD_FIELD = 1000;
 
@@ -104,7 +107,9 @@ final class FakeNode implements Node, Service {
 
   @Override
   public int selectLoop(PeerRequest request) {
-    return getPayload(request).size() % loops.size();
+    return getPayload(request).equals(HEARTBEAT_PAYLOAD)
+        ? loops.size()
+        : getPayload(request).size() % loops.size();
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.server.security.SecurityConfig;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -82,6 +83,27 @@ class PeerTransportTest {
           .isEqualTo(TestPeer.Failed.NOT_SENT);
     }
     assertThat(waitingCall.result).isNotDone();
+  }
+
+  @Test
+  void secondConnectionHasAnotherThreadAndPassesHeartbeatsToTheControlLoop() throws Exception {
+    EventExecutor controlLoop = server.controlGroup.iterator().next();
+    Thread controlThread = controlLoop.submit(Thread::currentThread).get();
+    assertThat(peer.callPeer(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+    CompletableFuture<?> resumption = new CompletableFuture<>();
+    controlLoop.execute(resumption::join);
+    try (TestPeer secondPeer = new TestPeer(SecurityConfig.DISABLED)) {
+      try {
+        assertThat(secondPeer.callPeer(server.getAddress(), PAYLOAD)).isEqualTo(PAYLOAD);
+      } finally {
+        resumption.complete(null);
+      }
+      server.node.peerCallThreads.clear();
+
+      assertThat(secondPeer.callPeer(server.getAddress(), FakeNode.HEARTBEAT_PAYLOAD))
+          .isEqualTo(FakeNode.HEARTBEAT_PAYLOAD);
+      assertThat(server.node.peerCallThreads).containsExactly(controlThread);
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.wayline.server;
 
-import dev.wayline.transport.Tick;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
@@ -9,6 +8,7 @@ import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.transport.NettyTransport;
+import dev.wayline.transport.Tick;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,15 +23,18 @@ final class TestPeer implements AutoCloseable {
     MAY_BE_DELIVERED
   }
 
+  /** A server with this many loops gives each connection a thread of its own. */
+  static final int LOOP_COUNT = 64;
+
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "peer");
   private final EventLoopGroup controlGroup =
-      NettyTransport.createEventLoopGroup(1, "peer-control");
+      NettyTransport.createEventLoopGroup(2, "peer-control");
   private final PeerTransport client;
 
   TestPeer(SecurityConfig security) {
     Tick tick = new Tick();
     tick.followStoreLatency(() -> 20_000);
-    PeerNetwork network = new PeerNetwork(controlGroup.next(), security, tick);
+    PeerNetwork network = new PeerNetwork(controlGroup, LOOP_COUNT, security, tick);
     client = network.createTransport(group.next());
   }
 

@@ -1,6 +1,5 @@
 package dev.wayline.server;
 
-import dev.wayline.transport.Tick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -12,6 +11,7 @@ import dev.wayline.core.port.TransferMemory;
 import dev.wayline.server.peer.PeerNetwork;
 import dev.wayline.server.security.SecurityConfig;
 import dev.wayline.transport.NettyTransport;
+import dev.wayline.transport.Tick;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -43,8 +43,7 @@ final class TestServer implements AutoCloseable {
   final int port;
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(2, "server");
-  private final EventLoopGroup controlGroup =
-      NettyTransport.createEventLoopGroup(1, "server-control");
+  final EventLoopGroup controlGroup = NettyTransport.createEventLoopGroup(2, "server-control");
   private final List<ManagedChannel> channels = new ArrayList<>();
 
   TestServer() throws IOException {
@@ -101,7 +100,7 @@ final class TestServer implements AutoCloseable {
             new Semaphore(maxConnectionCount),
             group,
             loops,
-            new PeerNetwork(controlGroup.next(), security, new Tick()),
+            new PeerNetwork(controlGroup, TestPeer.LOOP_COUNT, security, new Tick()),
             node);
     server.start(() -> {}, _ -> {});
     this.port = server.getPort();

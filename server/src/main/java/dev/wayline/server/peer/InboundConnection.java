@@ -1,6 +1,7 @@
 package dev.wayline.server.peer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.CodedInputStream;
@@ -22,7 +23,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
   private final Map<Long, InboundCall> openCalls = new HashMap<>();
   private final byte[] nonce;
   private byte @Nullable [] callerNonce;
+  private @Nullable LinkLoop linkLoop;
 
   /** {@code gateways} is in the order of the loop indexes. */
   public InboundConnection(PeerNetwork network, Node node, List<Gateway> gateways) {
@@ -94,10 +98,13 @@ public final class InboundConnection extends FramedConnection implements DrainLi
     callerNonce = Handshake.readBytes(input, Handshake.NONCE_BYTES);
     byte[] proof =
         Handshake.computeProof(security.peerKey(), Handshake.Role.CALLEE, callerNonce, nonce);
-    moveToControlLoop(context, Unpooled.wrappedBuffer(nonce, proof));
+    moveToLinkLoop(context, Unpooled.wrappedBuffer(nonce, proof));
   }
 
-  private void moveToControlLoop(ChannelHandlerContext context, ByteBuf reply) {
+  private void moveToLinkLoop(ChannelHandlerContext context, ByteBuf reply) {
+    LinkLoop target = network.allocator.addConnection();
+    linkLoop = target;
+    context.channel().closeFuture().addListener(_ -> network.allocator.removeConnection(target));
     context.pipeline().remove(IdleStateHandler.class);
     ChannelFutureListener onRegistered =
         registration -> {
@@ -108,8 +115,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
         };
     context
         .deregister()
-        .addListener(
-            _ -> network.controlLoop.register(context.channel()).addListener(onRegistered));
+        .addListener(_ -> target.eventLoop().register(context.channel()).addListener(onRegistered));
   }
 
   @Override
@@ -125,9 +131,13 @@ public final class InboundConnection extends FramedConnection implements DrainLi
   }
 
   private void startCall(long callId, PeerRequest request, int byteCount) {
+    Executor nextTick = requireNonNull(linkLoop).nextTick();
+    Consumer<PeerResponse> onResponse =
+        response -> nextTick.execute(() -> sendResponse(callId, response));
     int loopIndex = node.selectLoop(request);
     if (loopIndex == gateways.size()) {
-      node.getService(loopIndex).callFromPeer(request, response -> sendResponse(callId, response));
+      network.controlLoop.execute(
+          () -> node.getService(loopIndex).callFromPeer(request, onResponse));
       return;
     }
     InboundCall call = new InboundCall(gateways.get(loopIndex));
@@ -141,10 +151,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
         .execute(
             () -> {
               network.queuedBytes.addAndGet(-chargedBytes);
-              call.handle =
-                  call.gateway.callFromPeer(
-                      request,
-                      response -> network.nextTick.execute(() -> sendResponse(callId, response)));
+              call.handle = call.gateway.callFromPeer(request, onResponse);
             });
   }
 
@@ -167,14 +174,15 @@ public final class InboundConnection extends FramedConnection implements DrainLi
       getChannel().config().setAutoRead(true);
     } else if (getChannel().isActive()) {
       var _ =
-          network.controlLoop.schedule(
-              this::resumeReadingWhenReady, READ_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+          getChannel()
+              .eventLoop()
+              .schedule(this::resumeReadingWhenReady, READ_RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   @Override
   public void onDrainStarted() {
-    network.controlLoop.execute(this::cancelCalls);
+    getChannel().eventLoop().execute(this::cancelCalls);
   }
 
   private void cancelCalls() {
@@ -191,7 +199,7 @@ public final class InboundConnection extends FramedConnection implements DrainLi
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    if (isAuthenticated() && !network.controlLoop.isShuttingDown()) {
+    if (isAuthenticated() && !getChannel().eventLoop().isShuttingDown()) {
       Gateway gateway = gateways.getFirst();
       gateway.getLoop().execute(() -> gateway.removeDrainListener(this));
       cancelCalls();

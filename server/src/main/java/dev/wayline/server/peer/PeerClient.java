@@ -1,6 +1,5 @@
 package dev.wayline.server.peer;
 
-import dev.wayline.transport.BulkInputDetector;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
@@ -8,6 +7,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.server.security.SecurityConfig;
+import dev.wayline.transport.BulkInputDetector;
 import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,9 +41,12 @@ final class PeerClient implements PeerTransport {
 
   private final EventLoop eventLoop;
   private final SecurityConfig security;
+  private final Consumer<String> onRemoved;
   private final Map<String, OutboundConnection> connections = new HashMap<>();
 
-  PeerClient(EventLoop eventLoop, SecurityConfig security) {
+  /** {@code onRemoved} receives each address that no longer has a connection. */
+  PeerClient(EventLoop eventLoop, SecurityConfig security, Consumer<String> onRemoved) {
+    this.onRemoved = onRemoved;
     this.eventLoop = eventLoop;
     this.security = security;
   }
@@ -108,6 +112,11 @@ final class PeerClient implements PeerTransport {
     }
     var _ =
         eventLoop.schedule(
-            () -> connections.remove(address), RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            () -> {
+              connections.remove(address);
+              onRemoved.accept(address);
+            },
+            RECONNECT_DELAY_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 }
