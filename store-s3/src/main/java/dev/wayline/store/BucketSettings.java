@@ -1,6 +1,5 @@
 package dev.wayline.store;
 
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,10 +7,10 @@ import java.util.List;
 final class BucketSettings {
   private BucketSettings() {}
 
-  static List<String> listWarnings(HttpHeaders writeResponse) {
+  static List<String> listWarnings(ResponseHead writeResponse) {
     List<String> warnings = new ArrayList<>();
-    if (writeResponse.get(Encryption.HEADER, "").startsWith(Encryption.KMS)
-        && !writeResponse.contains(Encryption.BUCKET_KEY_HEADER, "true", true)) {
+    if (writeResponse.getHeader(Encryption.HEADER, "").startsWith(Encryption.KMS)
+        && !writeResponse.getHeader(Encryption.BUCKET_KEY_HEADER, "").equalsIgnoreCase("true")) {
       warnings.add(
           "Objects are encrypted with KMS and no Bucket Key, so each request also pays for a KMS call. Enable Bucket Keys.");
     }

@@ -2,31 +2,23 @@ package dev.wayline.store;
 
 import static dev.wayline.store.ClientLimits.TIMEOUT_NANOS_PER_BYTE;
 import static dev.wayline.store.ClientLimits.TIMEOUT_NANOS_PER_NAME;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.transport.Tick;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpStatusClass;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, which carries one exchange at a time and never resends. */
 @SuppressWarnings("FutureReturnValueIgnored") // An I/O failure also ends the inbound side.
-final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+final class Connection extends ChannelInboundHandlerAdapter {
   /** Bounds the direct memory of an upload. */
   private static final int WRITE_SLICE_BYTES = 256 << 10;
 
@@ -41,8 +33,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private @Nullable Exchange exchange;
   private boolean isBodyWritten;
-  private @Nullable HttpResponse response;
-  private ByteBuf responseBody = Unpooled.EMPTY_BUFFER;
+  private @Nullable ResponseParser parser;
 
   /** The start and the timeout of the current exchange or idle period. */
   private long startNanos;
@@ -50,7 +41,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private long timeoutNanos;
 
   Connection(ConnectionPool pool) {
-    super(HttpObject.class);
     this.pool = pool;
   }
 
@@ -59,14 +49,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     channel = context.channel();
   }
 
-  void sendRequest(Exchange exchange, String head, long baseTimeoutNanos) {
+  void sendRequest(Exchange exchange, byte[] head, long baseTimeoutNanos) {
     this.exchange = exchange;
     S3Request request = exchange.request();
+    parser = new ResponseParser(request.getMaxResponseBytes());
     startTimeout(
         baseTimeoutNanos
             + request.body().size() * TIMEOUT_NANOS_PER_BYTE
             + request.nameCount() * TIMEOUT_NANOS_PER_NAME);
-    writeBody(head.getBytes(ISO_8859_1), request.body());
+    writeBody(head, request.body());
   }
 
   void startTimeout(long timeoutNanos) {
@@ -75,8 +66,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void closeIfTimedOut(long nowNanos) {
-    if (nowNanos - startNanos >= timeoutNanos) {
-      closeWithFailure("no complete response within " + NANOSECONDS.toMillis(timeoutNanos) + " ms");
+    long limitNanos =
+        timeoutNanos + (parser == null ? 0 : parser.getAnnouncedBytes() * TIMEOUT_NANOS_PER_BYTE);
+    if (nowNanos - startNanos >= limitNanos) {
+      closeWithFailure("no complete response within " + NANOSECONDS.toMillis(limitNanos) + " ms");
     }
   }
 
@@ -129,55 +122,50 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (exchange == null || message.decoderResult().isFailure()) {
-      closeWithFailure("malformed HTTP response");
-      return;
-    }
-    if (message instanceof HttpResponse head
-        && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
-      startResponse(head);
-    }
-    if (response != null && message instanceof HttpContent content) {
-      responseBody.writeBytes(content.content());
-      if (content instanceof LastHttpContent) {
-        finishResponse(response);
-      } else if (responseBody.writableBytes() > SMALL_RESPONSE_BYTES) {
-        Tick.reportTransfer();
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    S3Response response = null;
+    try {
+      if (parser != null) {
+        response = parser.readBytes(input);
       }
+      // Bytes without a request would become the response to the next one.
+      if (input.isReadable()) {
+        close();
+      }
+    } catch (ProtocolException e) {
+      closeWithFailure("malformed HTTP response: " + e.getMessage());
+    } finally {
+      input.release();
+    }
+    if (response != null) {
+      finishResponse(response);
+    } else if (parser != null && parser.getMissingBytes() > SMALL_RESPONSE_BYTES) {
+      Tick.reportTransfer();
     }
   }
 
-  private void startResponse(HttpResponse head) {
-    long length = HttpUtil.getContentLength(head, 0L);
-    int maxBytes = requireNonNull(exchange).request().getMaxResponseBytes();
-    if (length > maxBytes) {
-      closeWithFailure("the response has " + length + " bytes; the limit is " + maxBytes);
-      return;
-    }
-    response = head;
-    responseBody = Unpooled.buffer((int) length, maxBytes);
-    timeoutNanos += length * TIMEOUT_NANOS_PER_BYTE;
-  }
-
-  private void finishResponse(HttpResponse head) {
-    int status = head.status().code();
-    ByteString body =
-        UnsafeByteOperations.unsafeWrap(responseBody.array(), 0, responseBody.writerIndex());
+  private void finishResponse(S3Response response) {
+    int status = response.status();
     Exchange finished = requireNonNull(takeExchange());
-    if (!isBodyWritten || !HttpUtil.isKeepAlive(head)) {
-      getChannel().close();
+    if (!isActive() || !isBodyWritten || !response.head().isKeepAlive()) {
+      close();
     } else if (status >= 300 && !(status == 404 && finished.request().body().isEmpty())) {
       pool.releaseConnectionAfterDelay(this);
     } else {
       pool.releaseConnection(this);
     }
-    finished.reportResponse(new S3Response(status, head.headers(), body));
+    finished.reportResponse(response);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closeWithFailure("the connection closed before the response was complete");
+    S3Response response = parser == null ? null : parser.readClose();
+    if (response != null) {
+      finishResponse(response);
+    } else {
+      closeWithFailure("the connection closed before the response was complete");
+    }
   }
 
   @Override
@@ -197,8 +185,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Exchange takeExchange() {
     Exchange taken = exchange;
     exchange = null;
-    response = null;
-    responseBody = Unpooled.EMPTY_BUFFER;
+    parser = null;
     return taken;
   }
 }

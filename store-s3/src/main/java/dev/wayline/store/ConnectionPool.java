@@ -107,7 +107,7 @@ final class ConnectionPool {
       Connection connection = idleConnections.removeLast();
       if (connection.isActive()) {
         Exchange exchange = waiters.removeFirst().exchange();
-        String head =
+        byte[] head =
             signer.buildSignedHead(
                 exchange.request(), requireNonNull(credentials.getCredentials()));
         connection.sendRequest(exchange, head, limits.baseTimeout().toNanos());

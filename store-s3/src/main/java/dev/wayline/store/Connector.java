@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.wayline.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -45,7 +45,7 @@ final class Connector {
     return endpoint;
   }
 
-  /** Opens a channel whose decoded responses go to {@code handler}. */
+  /** Opens a channel whose input goes to {@code handler}. */
   Future<Channel> openChannel(EventLoop loop, ChannelHandler handler) {
     Promise<Channel> promise = loop.newPromise();
     // The JDK's resolver blocks. It also caches, and merges concurrent lookups of one host.
@@ -78,8 +78,16 @@ final class Connector {
             // A store may answer and close during an upload. Read that answer after the write
             // fails.
             .option(ChannelOption.AUTO_CLOSE, false)
+            // Most responses then take one read. The buffer is released before the next one.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10))
+            // The handlers are added once this address has accepted the connection.
             .handler(
-                new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE)))
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {}
+                })
             .connect(addresses.getFirst(), endpoint.port());
     connected.addListener(
         _ -> {

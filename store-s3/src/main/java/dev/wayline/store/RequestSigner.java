@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.store.S3Request.Header;
+import dev.wayline.transport.AsciiBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -11,10 +12,8 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HexFormat;
+import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +29,16 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 final class RequestSigner {
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";
   private static final String PAYLOAD_HASH = "UNSIGNED-PAYLOAD";
-  private static final Comparator<Header> BY_NAME = Comparator.comparing(Header::name);
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
   /** What all requests with the same credentials share during one second. */
+  @SuppressWarnings("ArrayRecordComponent")
   private record Context(
       AwsCredentials credentials,
       long epochSecond,
-      String timestamp,
-      String signedPrefix,
+      Header[] headers,
+      byte[] signedPrefix,
       String authorizationPrefix,
       Mac hmac) {}
 
@@ -47,8 +46,9 @@ final class RequestSigner {
   private final String region;
   private final InstantSource clock;
   private final MessageDigest sha256 = Digests.createSha256();
-  private final StringBuilder canonicalRequest = new StringBuilder();
-  private final StringBuilder head = new StringBuilder();
+  private final AsciiBuffer canonicalRequest = new AsciiBuffer();
+  private final AsciiBuffer signedNames = new AsciiBuffer();
+  private final AsciiBuffer head = new AsciiBuffer();
   private @Nullable Context cachedContext;
 
   RequestSigner(Endpoint endpoint, String region, InstantSource clock) {
@@ -58,55 +58,55 @@ final class RequestSigner {
   }
 
   /** Returns the request line and the headers, with the empty line that ends them. */
-  String buildSignedHead(S3Request request, AwsCredentials credentials) {
+  byte[] buildSignedHead(S3Request request, AwsCredentials credentials) {
     Context context = getContext(credentials);
     String path = endpoint.getPath(request.encodedKey());
-    List<Header> headers = listSignedHeaders(request, context);
-    head.setLength(0);
-    head.append(request.method()).append(' ').append(path);
-    head.append(request.query().isEmpty() ? "" : "?")
-        .append(request.query())
-        .append(" HTTP/1.1\r\n");
-    StringJoiner names = new StringJoiner(";");
-    for (Header header : headers) {
+    head.clear().append(request.method()).append(' ').append(path);
+    if (!request.query().isEmpty()) {
+      head.append('?').append(request.query());
+    }
+    head.append(" HTTP/1.1\r\n");
+    canonicalRequest.clear().append(request.method()).append('\n').append(path).append('\n');
+    canonicalRequest.append(request.query()).append('\n');
+    signedNames.clear();
+    for (Header header : mergeHeaders(context.headers(), request.headers())) {
       head.append(header.name()).append(": ").append(header.value()).append("\r\n");
-      names.add(header.name());
-    }
-    String signedNames = names.toString();
-    byte[] signature = computeSignature(request, path, headers, signedNames, context);
-    head.append(context.authorizationPrefix()).append(signedNames).append(", Signature=");
-    head.append(HexFormat.of().formatHex(signature)).append("\r\n");
-    if (!request.method().equals("GET")) {
-      head.append("content-length: ").append(request.body().size()).append("\r\n");
-    }
-    return head.append("\r\n").toString();
-  }
-
-  private List<Header> listSignedHeaders(S3Request request, Context context) {
-    List<Header> headers = new ArrayList<>();
-    headers.add(new Header("host", endpoint.hostHeader()));
-    headers.addAll(request.headers());
-    headers.add(new Header("x-amz-content-sha256", PAYLOAD_HASH));
-    headers.add(new Header("x-amz-date", context.timestamp()));
-    if (context.credentials() instanceof AwsSessionCredentials session) {
-      headers.add(new Header("x-amz-security-token", session.sessionToken().strip()));
-    }
-    headers.sort(BY_NAME);
-    return headers;
-  }
-
-  private byte[] computeSignature(
-      S3Request request, String path, List<Header> headers, String signedNames, Context context) {
-    canonicalRequest.setLength(0);
-    canonicalRequest.append(request.method()).append('\n');
-    canonicalRequest.append(path).append('\n').append(request.query()).append('\n');
-    for (Header header : headers) {
       canonicalRequest.append(header.name()).append(':').append(header.value()).append('\n');
+      (signedNames.getLength() == 0 ? signedNames : signedNames.append(';')).append(header.name());
     }
     canonicalRequest.append('\n').append(signedNames).append('\n').append(PAYLOAD_HASH);
-    byte[] digest = sha256.digest(canonicalRequest.toString().getBytes(UTF_8));
-    context.hmac().update(context.signedPrefix().getBytes(UTF_8));
-    return context.hmac().doFinal(HexFormat.of().formatHex(digest).getBytes(UTF_8));
+    head.append(context.authorizationPrefix()).append(signedNames).append(", Signature=");
+    head.appendHex(computeSignature(context)).append("\r\n");
+    if (!request.method().equals("GET")) {
+      head.append("content-length: ").append(Integer.toString(request.body().size()));
+      head.append("\r\n");
+    }
+    return Arrays.copyOf(head.append("\r\n").getArray(), head.getLength());
+  }
+
+  /** Returns all headers, sorted by name as {@code sortedHeaders} are. */
+  private static Header[] mergeHeaders(Header[] sortedHeaders, List<Header> otherHeaders) {
+    int count = sortedHeaders.length;
+    Header[] merged = new Header[count + otherHeaders.size()];
+    System.arraycopy(sortedHeaders, 0, merged, 0, count);
+    for (; count < merged.length; count++) {
+      Header header = otherHeaders.get(count - sortedHeaders.length);
+      int index = count;
+      for (; index > 0 && merged[index - 1].name().compareTo(header.name()) > 0; index--) {
+        merged[index] = merged[index - 1];
+      }
+      merged[index] = header;
+    }
+    return merged;
+  }
+
+  /** Signs {@link #canonicalRequest}, and overwrites it. */
+  private byte[] computeSignature(Context context) {
+    sha256.update(canonicalRequest.getArray(), 0, canonicalRequest.getLength());
+    AsciiBuffer digest = canonicalRequest.clear().appendHex(sha256.digest());
+    context.hmac().update(context.signedPrefix());
+    context.hmac().update(digest.getArray(), 0, digest.getLength());
+    return context.hmac().doFinal();
   }
 
   private Context getContext(AwsCredentials credentials) {
@@ -127,11 +127,18 @@ final class RequestSigner {
       hmac = createHmac(hmac.doFinal(part.getBytes(UTF_8)));
     }
     String scopePath = String.join("/", scope);
+    List<Header> headers = new ArrayList<>();
+    headers.add(new Header("host", endpoint.hostHeader()));
+    headers.add(new Header("x-amz-content-sha256", PAYLOAD_HASH));
+    headers.add(new Header("x-amz-date", timestamp));
+    if (credentials instanceof AwsSessionCredentials session) {
+      headers.add(new Header("x-amz-security-token", session.sessionToken().strip()));
+    }
     return new Context(
         credentials,
         epochSecond,
-        timestamp,
-        String.join("\n", ALGORITHM, timestamp, scopePath, ""),
+        headers.toArray(Header[]::new),
+        String.join("\n", ALGORITHM, timestamp, scopePath, "").getBytes(UTF_8),
         "authorization: %s Credential=%s/%s, SignedHeaders="
             .formatted(ALGORITHM, credentials.accessKeyId(), scopePath),
         hmac);

@@ -2,11 +2,13 @@ package dev.wayline.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore;
@@ -28,8 +30,6 @@ import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.store.S3Request.Header;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -127,7 +127,7 @@ final class S3ObjectStore implements ObjectStore {
       return response.status() == 200;
     }
     // A store may answer 200, without Content-Range, to a range that covers the object.
-    String contentRange = response.headers().get("content-range", "bytes 0-");
+    String contentRange = response.head().getHeader("content-range", "bytes 0-");
     return contentRange.startsWith("bytes " + range.offset() + "-")
         && response.body().size() <= range.length();
   }
@@ -190,7 +190,7 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   /** Writes an empty object, and reports the response's headers, unless the write fails. */
-  void fetchWriteHeaders(String name, Consumer<Optional<HttpHeaders>> callback) {
+  void fetchWriteHeaders(String name, Consumer<Optional<ResponseHead>> callback) {
     List<Header> headers = new ArrayList<>(encryptionHeaders);
     // The trials have shown that the bucket's policy allows a conditional write.
     headers.add(new Header("if-none-match", "*"));
@@ -198,7 +198,7 @@ final class S3ObjectStore implements ObjectStore {
         name,
         new S3Request("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
         response ->
-            callback.accept(Optional.of(response.headers()).filter(_ -> response.status() == 200)),
+            callback.accept(Optional.of(response.head()).filter(_ -> response.status() == 200)),
         _ -> callback.accept(Optional.empty()));
   }
 
@@ -219,7 +219,7 @@ final class S3ObjectStore implements ObjectStore {
         new S3Request("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
         write -> {
           // A proxy can replace the header, but not hide that MinIO's If-Match creates the object.
-          if (write.status() == 200 || "MinIO".equals(write.headers().get("server"))) {
+          if (write.status() == 200 || "MinIO".equals(write.head().findHeader("server"))) {
             sendRequest(
                 name,
                 new S3Request(
@@ -244,7 +244,9 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private static OptionalInt decodeWriteQuorum(S3Response response) {
-    int quorum = response.headers().getInt("x-minio-write-quorum", UNKNOWN_QUORUM);
+    int quorum =
+        requireNonNullElse(
+            Ints.tryParse(response.head().getHeader("x-minio-write-quorum", "")), UNKNOWN_QUORUM);
     boolean isTransient =
         response.status() >= 500 || response.status() == 429 || response.status() == 408;
     return quorum <= 0 && isTransient ? OptionalInt.empty() : OptionalInt.of(quorum);
@@ -342,7 +344,7 @@ final class S3ObjectStore implements ObjectStore {
               observer.onRequestEnded(
                   request.method(), response.status(), System.nanoTime() - startNanos);
               if (pool.equals(pools.getFirst())) {
-                clock.recordHeader(response.headers().get(HttpHeaderNames.DATE));
+                clock.recordHeader(response.head().findHeader("date"));
               }
               onResponse.accept(response);
             },

@@ -1,8 +1,6 @@
 package dev.wayline.store;
 
 import dev.wayline.transport.FutureStore;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -26,11 +24,11 @@ final class S3Queries {
   }
 
   /** As {@link S3ObjectStore#fetchWriteHeaders}. */
-  static CompletableFuture<Optional<HttpHeaders>> fetchWriteHeaders(
+  static CompletableFuture<Optional<ResponseHead>> fetchWriteHeaders(
       FutureStore store, String name) {
     return store.callAdapter(
         S3ObjectStore.class,
         (adapter, callback) -> adapter.fetchWriteHeaders(name, callback),
-        Optional.of(EmptyHttpHeaders.INSTANCE));
+        Optional.of(ResponseHead.EMPTY));
   }
 }

@@ -9,7 +9,6 @@ import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import dev.wayline.transport.FutureStore;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -163,7 +162,7 @@ public final class StoreProbe {
   private ProbeResult addRisks(int endpointIndex, Safe trialResult) {
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      Optional<HttpHeaders> headers = S3Queries.fetchWriteHeaders(store, name).join();
+      Optional<ResponseHead> headers = S3Queries.fetchWriteHeaders(store, name).join();
       if (headers.isPresent()) {
         return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(headers.get()));
       }

@@ -1,7 +1,5 @@
 package dev.wayline.store;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -74,13 +72,13 @@ public enum StoreRisk {
   }
 
   /** Reads the response to a write, which needs no further permission. */
-  static Set<StoreRisk> findRisks(HttpHeaders writeResponse) {
+  static Set<StoreRisk> findRisks(ResponseHead writeResponse) {
     Set<StoreRisk> risks = EnumSet.noneOf(StoreRisk.class);
-    if (writeResponse.get(HttpHeaderNames.SERVER, "").startsWith("SeaweedFS")) {
+    if (writeResponse.getHeader("server", "").startsWith("SeaweedFS")) {
       risks.add(UNSYNCED);
     }
     // A bucket whose versioning is suspended answers with the ID "null".
-    if (!writeResponse.get("x-amz-version-id", "null").equals("null")) {
+    if (!writeResponse.getHeader("x-amz-version-id", "null").equals("null")) {
       risks.add(VERSIONED);
     }
     return risks;

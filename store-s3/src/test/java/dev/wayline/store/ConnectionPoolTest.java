@@ -125,6 +125,15 @@ final class ConnectionPoolTest {
   }
 
   @Test
+  void bytesAfterAResponseDoNotAnswerTheNextRequest() throws Exception {
+    String surplus = formatResponse(412, "");
+    startServer(request -> request.sendResponse(MockServer.WRITTEN + surplus), LONG_TIMEOUT, 1);
+
+    assertThat(List.of(putObject(1).get(), putObject(1).get())).containsOnly(EXPECTED);
+    assertThat(server.connections).hasSize(2);
+  }
+
+  @Test
   void obeysConnectionClose() throws Exception {
     startServer(
         request -> request.sendResponse(formatResponse(200, "", "ETag: tag", "Connection: close")),

@@ -69,6 +69,6 @@ final class ConnectionTest {
     new EmbeddedChannel(socket, connection);
     S3Request request = new S3Request("PUT", "a", "", List.of(), BODY, 0);
     connection.sendRequest(
-        new Exchange(request, _ -> {}, _ -> {}), "", Duration.ofMinutes(1).toNanos());
+        new Exchange(request, _ -> {}, _ -> {}), new byte[0], Duration.ofMinutes(1).toNanos());
   }
 }

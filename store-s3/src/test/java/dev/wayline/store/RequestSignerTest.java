@@ -1,5 +1,6 @@
 package dev.wayline.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -50,7 +51,7 @@ final class RequestSignerTest {
       AwsCredentials credentials = CREDENTIALS.get(i / 7 % CREDENTIALS.size());
       S3Request request = createRandomRequest();
 
-      assertThat(signer.buildSignedHead(request, credentials))
+      assertThat(new String(signer.buildSignedHead(request, credentials), US_ASCII))
           .contains("\r\nauthorization: " + signWithSdk(endpoint, request, credentials) + "\r\n");
     }
   }

@@ -25,7 +25,6 @@ import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.transport.FutureStore;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -172,9 +171,7 @@ final class ResponseMappingTest {
     var body = ByteString.copyFromUtf8(response.formatted("prefix/a/1"));
     assertThat(
             S3Xml.decodeDeleteResponse(
-                new S3Response(200, EmptyHttpHeaders.INSTANCE, body),
-                "prefix/",
-                List.of("a/1", "a/2")))
+                new S3Response(ResponseHead.EMPTY, body), "prefix/", List.of("a/1", "a/2")))
         .isEqualTo(
             new PartlyDeleted(
                 List.of("a/1"),

@@ -175,12 +175,13 @@ public final class StoreProcess implements AutoCloseable {
   private boolean tryWrite(String key, String body) {
     Endpoint endpoint = new Endpoint(false, "127.0.0.1", port, "127.0.0.1:" + port, "/" + BUCKET);
     S3Request request = new S3Request("PUT", key, "", List.of(), ByteString.copyFromUtf8(body), 0);
-    String head =
+    byte[] head =
         new RequestSigner(endpoint, "us-east-1", InstantSource.system())
             .buildSignedHead(request, CREDENTIALS);
     try (Socket socket = new Socket(endpoint.host(), port)) {
       socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
-      socket.getOutputStream().write((head + body).getBytes(ISO_8859_1));
+      socket.getOutputStream().write(head);
+      socket.getOutputStream().write(body.getBytes(ISO_8859_1));
       // 409 means that the bucket exists.
       return new String(socket.getInputStream().readNBytes(12), ISO_8859_1)
           .matches("HTTP/1.1 (200|409)");
