@@ -238,10 +238,8 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
       endpointBarrier.awaitCheck(
           context.loop,
           () -> endpointBarrier.awaitWriteVerdict(checkNumber, context.loop, onVerdict));
-    } else if (operation.isCommit) {
-      endpointBarrier.awaitWriteVerdict(checkNumber, context.loop, onVerdict);
     } else {
-      endpointBarrier.awaitVerdict(checkNumber, context.loop, onVerdict);
+      context.awaitVerdict(endpointBarrier, checkNumber, operation.isCommit, onVerdict);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -18,6 +19,11 @@ final class CheckSequence {
   /** The requests of this time share a read, unless no read is in flight. */
   private static final long READ_INTERVAL_MILLIS = 25;
 
+  /** The interval once {@link #BUSY_REQUEST_COUNT} requests share the next read. */
+  private static final long BUSY_READ_INTERVAL_MILLIS = 10;
+
+  private static final int BUSY_REQUEST_COUNT = 24;
+
   /** Commits need no reads, so after this time a write check runs beside the read. */
   static final long SLOW_READ_MILLIS = 300;
 
@@ -27,6 +33,7 @@ final class CheckSequence {
   private final Consumer<Consumer<RollbackMarker.Verdict>> readChecker;
   private final Runnable startWriteCheck;
   private final AtomicLong requestedNumber = new AtomicLong();
+  private final AtomicInteger unreadRequestCount = new AtomicInteger();
   private volatile long startedNumber;
   private volatile long passedNumber;
 
@@ -53,8 +60,10 @@ final class CheckSequence {
   /** Returns the number of a check that starts after this call. */
   long requestCheck() {
     long checkNumber = startedNumber + 1;
-    if (requestedNumber.get() < checkNumber
-        && requestedNumber.getAndAccumulate(checkNumber, Math::max) < checkNumber) {
+    boolean isFirst =
+        requestedNumber.get() < checkNumber
+            && requestedNumber.getAndAccumulate(checkNumber, Math::max) < checkNumber;
+    if (unreadRequestCount.incrementAndGet() == BUSY_REQUEST_COUNT || isFirst) {
       mainLoop.execute(this::startDueChecks);
     }
     return checkNumber;
@@ -108,7 +117,11 @@ final class CheckSequence {
       startWriteCheck.run();
     }
     if (checkNumber > startedReadNumber && readCount < MAX_READ_COUNT) {
-      long delayMillis = readStartMillis + READ_INTERVAL_MILLIS - mainLoop.getMonotonicMillis();
+      long intervalMillis =
+          unreadRequestCount.get() < BUSY_REQUEST_COUNT
+              ? READ_INTERVAL_MILLIS
+              : BUSY_READ_INTERVAL_MILLIS;
+      long delayMillis = readStartMillis + intervalMillis - mainLoop.getMonotonicMillis();
       if (readCount == 0 || delayMillis <= 0) {
         startRead();
       } else {
@@ -118,6 +131,7 @@ final class CheckSequence {
   }
 
   private void startRead() {
+    unreadRequestCount.set(0);
     long checkNumber = allocateNumber();
     startedReadNumber = checkNumber;
     readStartMillis = mainLoop.getMonotonicMillis();
