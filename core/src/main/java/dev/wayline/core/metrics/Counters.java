@@ -82,6 +82,8 @@ public final class Counters {
     SAME_ROOT_TASKS,
     /** Keys that were acquired before a consumer asked for their task. */
     PREFETCHED_LEASES,
+    /** Keys whose own roots were read while their tasks moved to other partitions. */
+    PRELOADED_KEYS,
     /** Times that a saturated partition began to reserve prefetched tasks for {@code next}. */
     STARTED_RESERVES,
     FINISHED_GROUPS,

@@ -125,7 +125,7 @@ final class PartitionMachine {
     partition.jobs.startJobs();
     settlement.recoverTasks(_ -> true);
     sizer.announceMessages();
-    if (load.isOverloaded()) {
+    if (load.exceedsCapacity(1)) {
       load.scheduleCheck();
     }
     notifyCoordinator();

@@ -12,6 +12,7 @@ import dev.wayline.core.cluster.membership.View;
 import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.cluster.placement.SlotLoads;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
@@ -25,6 +26,7 @@ import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.QualifiedReceiver;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.MachineFactory;
@@ -205,6 +207,13 @@ public final class Router implements CommandSender {
         });
   }
 
+  @Override
+  public void preloadKeys(List<RootId> keyRoots) {
+    if (storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      KeyPreloader.sendCommands(this, view.placement(), keyRoots);
+    }
+  }
+
   public Cancellable receiveForward(Forward forward, Consumer<Reply> callback) {
     Call call = Call.fromForward(loop, forward, callback);
     if (forward.getHopCount() > 1 && !view.isOwner(address, call.getRootId())) {
@@ -291,6 +300,16 @@ public final class Router implements CommandSender {
   }
 
   private void startCall(Call call) {
+    if (call.getCommand().hasPreload()) {
+      for (RootRef root : call.getCommand().getPreload().getRootsList()) {
+        RootId id = RootId.fromRef(root);
+        if (isHost(id)) {
+          host.preloadKey(id);
+        }
+      }
+      call.sendReply(Reply.getDefaultInstance());
+      return;
+    }
     Call next = call.takeNext();
     storeAdmission.submitCall(call);
     if (next != null) {

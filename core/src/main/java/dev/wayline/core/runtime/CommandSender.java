@@ -4,6 +4,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Reply;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Sends commands from one loop to the owners of their roots. */
@@ -30,4 +31,7 @@ public interface CommandSender extends Topology {
    * changing leaves at most one open command for each root.
    */
   void requestLoad(RootId root);
+
+  /** Tells the owners of {@code keyRoots} that commands will follow. It is only a hint. */
+  default void preloadKeys(List<RootId> keyRoots) {}
 }

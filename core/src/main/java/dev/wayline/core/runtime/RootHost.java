@@ -113,10 +113,26 @@ public final class RootHost {
     call.startStageTimer(storage.counters());
     cache.submitCall(call, dataBytes);
     if (call.getRootId().isSingleKey()) {
-      recentKeys.addLast(cache);
-      if (recentKeys.size() > MAX_RECENT_KEY_COUNT) {
-        recentKeys.removeFirst().evictIfUnused();
-      }
+      markRecent(cache);
+    }
+  }
+
+  /** Starts to load a key's root without a call, unless the memory or the store is short. */
+  public void preloadKey(RootId id) {
+    if (!hasRoot(id)
+        && !storage.stateMemory().isUnderPressure()
+        && !storage.store().hasCongestion()) {
+      storage.counters().incrementCounter(Counter.PRELOADED_KEYS);
+      RootCache cache = addCache(id);
+      cache.start(Priority.NORMAL, findMoveMillis(id));
+      markRecent(cache);
+    }
+  }
+
+  private void markRecent(RootCache key) {
+    recentKeys.addLast(key);
+    if (recentKeys.size() > MAX_RECENT_KEY_COUNT) {
+      recentKeys.removeFirst().evictIfUnused();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.core.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.index.NameLog;
@@ -23,6 +24,7 @@ import dev.wayline.core.runtime.Root;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.task.TaskRules.KeyAnswer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +122,11 @@ public final class KeyClient {
     if (rowKey != null) {
       loadLocalKey(rowKey, name, _ -> {});
     }
+  }
+
+  /** Has the keys' own roots read while their tasks move to other partitions. */
+  public void preloadKeys(List<String> names) {
+    sender.preloadKeys(Lists.transform(names, sender::getKeyRoot));
   }
 
   /** Reads the row and the state of a key into the caches. It also reports a failure as loaded. */

@@ -82,6 +82,24 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void batchOfANewClientIsNotRedirectedAndItsKeysAreReadAhead() {
+    JobCycleModel model =
+        startModel(Layout.OBJECTS, "--rate 400 --partition-work 270 --enqueue-batch 100");
+    model.measureFigures(10);
+    long redirectCount = model.simulation.cluster.sumCounter(Counter.ENQUEUE_REDIRECTS);
+    long preloadCount = model.simulation.cluster.sumCounter(Counter.PRELOADED_KEYS);
+
+    Map<String, Double> figures = model.measureFigures(5);
+
+    assertThat(model.simulation.cluster.sumCounter(Counter.ENQUEUE_REDIRECTS))
+        .isEqualTo(redirectCount);
+    assertThat(model.simulation.cluster.sumCounter(Counter.PRELOADED_KEYS) - preloadCount)
+        .isGreaterThan(1500);
+    // The acquisitions use those reads.
+    assertThat(figures.get("store_reads")).isLessThan(1.7);
+  }
+
+  @Test
   void idleFleetSpreadsBeforeItsFirstTask() {
     JobCycleModel model = startModel(Layout.OBJECTS, "--rate 1200 --rate-factor 0");
     model.measureFigures(5);

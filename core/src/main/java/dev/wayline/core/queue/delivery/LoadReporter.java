@@ -63,13 +63,16 @@ public final class LoadReporter {
     return poll == null && !isCheckScheduled;
   }
 
-  /** Returns whether this partition's arrivals or its backlog exceed a second of its capacity. */
-  public boolean isOverloaded() {
+  /**
+   * Returns whether this partition's arrivals or its backlog exceed {@code factor} seconds of its
+   * capacity.
+   */
+  public boolean exceedsCapacity(long factor) {
     return Longs.max(
             rates.getWorkPerSecond(),
             workCount * 1000 / WINDOW_MILLIS,
             consumers.scheduler.getSubqueues().countWaiting())
-        > partition.getLimits().partitionWorkPerSecond();
+        > factor * partition.getLimits().partitionWorkPerSecond();
   }
 
   public void recordBatch(NewBatch batch) {

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * every condition is checked again in the task that publishes the messages.
  */
 public final class Enqueuer {
+  private static final int SPLIT_LOAD_FACTOR = 2;
+
   public final BatchAppender appender;
   public final ArrivalLimit arrivalLimit;
   private final Partition partition;
@@ -88,13 +90,19 @@ public final class Enqueuer {
         partition.getRoutes(),
         partition.getIndex(),
         partition.getState().getClosedVersion(),
-        load.isOverloaded(),
+        isOverloadedBy(call.getCommand().getEnqueue()),
         call.getCommand().getEnqueue())) {
       case EnqueueRules.Redirect(int targetIndex) -> redirectCall(call, targetIndex);
       case EnqueueRules.Open() ->
           openPartition(partition.getQueue().getName(), true, call, () -> enqueueMessages(call));
       case EnqueueRules.Append() -> appendMessages(call);
     }
+  }
+
+  /** A redirect costs a commit, and spares this partition little of a batch that is split. */
+  private boolean isOverloadedBy(Command.Enqueue enqueue) {
+    return load.exceedsCapacity(
+        Iterables.all(enqueue.getBatchesList(), mover::isSplitOnArrival) ? SPLIT_LOAD_FACTOR : 1);
   }
 
   /** Tasks that move stay inline, since an item on either side would delay them by a write. */
@@ -279,6 +287,12 @@ public final class Enqueuer {
           share < batch.getMessageCount() && mover.isSplitOnArrival(batch)
               ? batch.toBuilder().setMessageCount(share).build()
               : batch);
+      // The other partitions have about as many idle consumers, so the keys are needed at once.
+      if (stager.isEnabled()
+          && mover.isSplitOnArrival(batch)
+          && share <= consumers.getWaiterCount()) {
+        keys.preloadKeys(EnqueuedBatches.listKeys(batch));
+      }
     }
     if (consumers.acquirer.hasDurableGrants() && consumers.countIdle() > 0) {
       appender.closeBatch();

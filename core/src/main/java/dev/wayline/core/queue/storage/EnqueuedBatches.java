@@ -39,16 +39,25 @@ public final class EnqueuedBatches {
   /** Groups consecutive messages that have the same delay and traits. */
   public static List<NewBatch> encodeMessages(List<NewMessage> messages) {
     List<NewBatch> batches = new ArrayList<>(1);
+    int[] sizes = new int[messages.size()];
+    long totalBytes = 0;
+    for (int index = 0; index < sizes.length; index++) {
+      sizes[index] = computeEncodedBytes(messages.get(index));
+      totalBytes += sizes[index];
+    }
+    // Equal sizes, because a short last batch of tasks would not be spread over the partitions.
+    long maxBytes =
+        Math.ceilDiv(totalBytes, Math.max(1, Math.ceilDiv(totalBytes, MAX_BATCH_BYTES)));
     int start = 0;
     while (start < messages.size()) {
       int end = start;
       int byteCount = 0;
       NewMessage first = messages.get(start);
       while (end < messages.size()
-          && byteCount < MAX_BATCH_BYTES
+          && byteCount < maxBytes
           && messages.get(end).getDelayMs() == first.getDelayMs()
           && MessageTraits.haveSameTraits(messages.get(end), first)) {
-        byteCount += computeEncodedBytes(messages.get(end++));
+        byteCount += sizes[end++];
       }
       batches.add(encodeBatch(messages.subList(start, end), byteCount));
       start = end;
@@ -59,6 +68,17 @@ public final class EnqueuedBatches {
   /** Returns a serialized {@link NewBatches}. */
   public static ByteString serializeMessages(List<NewMessage> messages) {
     return NewBatches.newBuilder().addAllBatches(encodeMessages(messages)).build().toByteString();
+  }
+
+  /** Returns the keys of the tasks in {@code batch}. */
+  public static List<String> listKeys(NewBatch batch) {
+    Reader reader = new Reader(batch.getData(), 0);
+    List<String> keys = new ArrayList<>();
+    for (int index = 0; index < batch.getMessageCount(); index++) {
+      keys.add(reader.readMessage().key());
+    }
+    keys.removeIf(String::isEmpty);
+    return keys;
   }
 
   /** Returns the key that all messages have, or else the empty string. */

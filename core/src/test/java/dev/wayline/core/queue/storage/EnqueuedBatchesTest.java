@@ -7,6 +7,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.proto.NewBatch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -40,6 +41,16 @@ class EnqueuedBatchesTest {
       }
     }
     assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void requestJustAboveTheBatchLimitHasNoShortLastBatch() {
+    NewMessage message =
+        NewMessage.newBuilder().setBody(ByteString.copyFrom(new byte[550])).build();
+
+    assertThat(EnqueuedBatches.encodeMessages(Collections.nCopies(1000, message)))
+        .extracting(NewBatch::getMessageCount)
+        .containsExactly(500, 500);
   }
 
   @Test
