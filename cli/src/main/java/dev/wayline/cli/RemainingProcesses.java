@@ -55,9 +55,13 @@ final class RemainingProcesses {
     if (elapsed.compareTo(KILL_DELAY) < 0) {
       return processes.isEmpty();
     }
+    List<ProcessStatus> targets =
+        processes.stream().filter(process -> !filterIds.contains(process.id())).toList();
+    // A running shell would start its next command when its child is killed.
+    targets.forEach(process -> LibC.sendSignal(process.id(), LibC.SIGSTOP));
+    // The kernel continues a stopped group whose parent exits, so children are killed first.
     List<ProcessStatus> killed =
-        processes.reversed().stream()
-            .filter(process -> !filterIds.contains(process.id()))
+        targets.reversed().stream()
             .filter(process -> LibC.sendSignal(process.id(), LibC.SIGKILL))
             .filter(process -> killedIds.add(process.id()))
             .toList();

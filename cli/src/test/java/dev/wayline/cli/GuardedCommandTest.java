@@ -185,6 +185,15 @@ class GuardedCommandTest {
   }
 
   @Test
+  void startsNoFurtherStepOfAKilledBackgroundJob() throws Exception {
+    String script = "for index in $(seq 100); do (sleep 100; : >log) & done; exit 3";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, script)).isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).doesNotExist();
+  }
+
+  @Test
   void passesOnExportedFunctionsAndVariablesOfAnyName() throws Exception {
     Invocation command = createInvocation("bash", "-c", "check_variable");
     command.environment().put("my.variable", "1");

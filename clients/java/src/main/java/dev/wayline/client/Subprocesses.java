@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -32,7 +33,7 @@ final class Subprocesses {
   private final long startNanos = BootClock.SYSTEM.readNanos();
 
   /** A process whose parent ends is no longer a descendant, so it must be remembered. */
-  private final Set<ProcessHandle> members = new HashSet<>();
+  private final Set<ProcessHandle> members = new LinkedHashSet<>();
 
   /** The pipes of members. An orphan that has inherited one is a member too. */
   private final Set<String> pipes = new HashSet<>();
@@ -44,7 +45,10 @@ final class Subprocesses {
     earlierChildIds = Procfs.listThreadChildIds(state.threadId);
   }
 
-  /** Returns the running processes that are known to be of the handler or {@code threads}. */
+  /**
+   * Returns the running processes that are known to be of the handler or {@code threads}. Parents
+   * come first, because a shell would start its next command if its child were signalled first.
+   */
   Set<ProcessHandle> listRunning(Collection<Thread> threads) {
     List<Long> childIds = new ArrayList<>(Procfs.listThreadChildIds(state.threadId));
     childIds.removeAll(earlierChildIds);
@@ -62,7 +66,7 @@ final class Subprocesses {
       members.stream().flatMap(member -> Procfs.listPipes(member.pid())).forEach(pipes::add);
       Procfs.listPipes(Procfs.OWN_ID).forEach(pipes::remove);
     }
-    return Set.copyOf(members);
+    return new LinkedHashSet<>(members);
   }
 
   /**
