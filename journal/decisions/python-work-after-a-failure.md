@@ -19,12 +19,15 @@ The rejected options were judged by reasoning, and not built.
 | How does such a thread end? | The worker waits, and exits after `kill_delay`. The task is invalid meanwhile, so `check_valid` ends a loop | An asynchronous exception: after a wrong attribution, the process would go on without a service |
 | When is a pool terminated? | This call created it, nothing else has used it, and its job still runs | Signals alone: a `Pool` replaces its workers, and one that is killed keeps the queue's lock |
 | How is an orphan of `os.system` found? | The command runs in a second shell, whose environment has the call's ID | `export`: `/proc` shows the environment of the last `exec`, which a subshell lacks. A subreaper: it does not tell whose orphan it got, and leaves zombies to the application |
+| How is a double fork found? | The first fork maps a memory file that is named after the call, and `/proc/PID/maps` shows it in every later fork | The variable: `/proc` shows only that of an `exec`. An open descriptor: a daemon closes them all |
+| How is a pool job's background job found? | The job's function is wrapped, and sets the variable in the pool's process while it runs | One marker for the pool: a shared pool's jobs belong to different calls |
+| In which order are processes signalled? | Parents first; the CLI stops all before it kills any | Children first, as the CLI did: the shell of `(step1; step2) &` started `step2` when `step1` died. A test failed that way once in CI |
 | What happens while the lease is suspended? | SIGSTOP, and SIGCONT when it resumes | Nothing: behind a partition, the subprocess would run beside the next holder for `resume_timeout`. SIGKILL: each outage would cost every job |
 
 ## What has no fix in a library
 
 A library's daemon thread that does a handler's job looks exactly like one that serves all handlers, and waiting for the latter would end the process at each failure. `test_timeout_waits_for_a_job_on_the_thread_of_a_library` is the expected failure.
-Work in a server is invisible. An orphan without the variable has no link to its handler: C code or `os.fork` started it, or it cleared its environment.
+Work in a server is invisible. An orphan without the variable has no link to its handler: C code started it, or it cleared its environment.
 What a successful handler leaves running is taken for a service that it started on purpose.
 
 ## Cost

@@ -16,7 +16,7 @@ from support import REPOSITORY, wait_until
 DELIVERY = {"message_id": "m1", "receipt": "r1", "attempt": 1, "valid_for_ms": 30_000, "key": "k"}
 # The work holds a lock on a file, which the server tests when the nack arrives.
 JOB = """
-import asyncio, fcntl, signal, sys, time
+import asyncio, fcntl, os, signal, subprocess, sys, time
 
 def take_lock():
     file = open("lock", "w")
@@ -27,6 +27,17 @@ def take_lock():
 def hold_lock(seconds=600):
     with take_lock():
         time.sleep(seconds)
+
+def hold_lock_in_daemon():
+    if child_id := os.fork():
+        return os.waitpid(child_id, 0)
+    if not os.fork():
+        os.closerange(3, 1024)
+        hold_lock()
+    os._exit(0)
+
+def start_background_job(_=None):
+    subprocess.run(sys.executable + " job.py &", shell=True)
 
 async def await_with_lock():
     with take_lock():
@@ -42,7 +53,7 @@ WORKER = """
 import asyncio, concurrent.futures, multiprocessing.pool, os, subprocess, sys, threading, time
 import wayline, wayline.aio, wayline._task_timer, wayline._worker
 from os import system
-from job import await_with_lock, hold_lock
+from job import await_with_lock, hold_lock, hold_lock_in_daemon, start_background_job
 
 wayline._worker._POLL_DURATION = 0.2
 COMMAND = [sys.executable, "job.py"]
@@ -89,6 +100,13 @@ from asyncio import run_coroutine_threadsafe
 from job import await_with_lock as create_job
 loop = asyncio.new_event_loop()
 threading.Thread(target=loop.run_forever, daemon=True).start()
+"""
+SHARED_POOLS = """
+import concurrent.futures, multiprocessing.pool
+class Executor(concurrent.futures.ThreadPoolExecutor): pass
+executor, processes = concurrent.futures.ProcessPoolExecutor(1), multiprocessing.Pool(1)
+executor.submit(int).result()
+threads = multiprocessing.pool.ThreadPool(1)
 """
 TIMEOUT = "task_timeout=0.1"
 THREADS = "task_timeout=0.1, concurrency=2"
@@ -265,13 +283,50 @@ def test_exception_ends_the_work_before_the_nack(run_worker, statement, options,
     assert nack["error"].startswith("ValueError")
 
 
-@pytest.mark.xfail(strict=True, reason="a future is done before its callbacks run")
 def test_exception_waits_for_the_callback_of_a_future(run_worker):
     submit = "pool.submit(time.sleep, 0.5).add_done_callback(lambda _: hold_lock(5))"
     assert run_worker(submit + FAIL, "")[0] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the marker is added to a copy of os.environ")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "hold_lock_in_daemon()",
+        "pool.submit(time.sleep, 0.5).add_done_callback(start_background_job)",
+        "Executor().submit(start_background_job).result()",
+        "executor.submit(start_background_job).result()",
+        "executor.submit(hold_lock_in_daemon).result()",
+        "processes.apply(start_background_job)",
+        "processes.map(func=start_background_job, iterable=[0])",
+        "list(processes.imap_unordered(start_background_job, [0]))",
+        "threads.starmap(start_background_job, [[]])",
+    ],
+)
+def test_exception_ends_a_background_job_of_indirect_work(run_worker, statement):
+    assert run_worker(statement + FAIL, "", SHARED_POOLS)[0] == 0
+
+
+def test_signal_starts_no_further_step_of_a_background_job(run_worker, tmp_path):
+    script = "for index in $(seq 200); do (sleep 0.5; sleep 600; : >step) & done"
+    run_worker(f"os.system({script!r}); time.sleep(2); hold_lock(0)" + FAIL, "")
+    assert not (tmp_path / "step").exists()
+
+
+def test_exception_spares_a_later_background_job_of_a_shared_pool(run_worker):
+    check = """
+import atexit, os
+@atexit.register
+def check_job():
+    os._exit(0 if b"sleep" in open(f"/proc/{job_id}/cmdline", "rb").read() else 1)
+"""
+    statement = (
+        "global job_id; processes.apply(os.system, ['true']); import contextvars\n"
+        "    arguments = subprocess.getoutput, ['sleep 600 >/dev/null 2>&1 & echo $!']\n"
+        "    job_id = contextvars.Context().run(processes.apply, *arguments); hold_lock(0)"
+    )
+    assert run_worker(statement + FAIL, "", SHARED_POOLS + check)[0] == 0
+
+
 def test_subprocess_inherits_a_variable_of_putenv(run_worker):
     check = "os.putenv('NAME', 'value'); output = subprocess.getoutput('echo $NAME'); hold_lock(0)"
     _, nack = run_worker(check + "; raise ValueError(output)", "")

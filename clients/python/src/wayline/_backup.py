@@ -34,7 +34,8 @@ from ._caller import MAX_ATTEMPT_TIMEOUT, Caller, Request, compute_attempt_timeo
 from ._clock import read_clock
 from ._errors import WaylineError
 from ._notifier import Notifier
-from ._processes import BACKUP_VARIABLE, kill_tree, read_process_file
+from ._process_marker import read_process_file
+from ._processes import BACKUP_VARIABLE, kill_tree
 from ._protocol import Json, compute_expiry, encode_nack, get_single_result
 from ._refunds import create_refund
 from ._settings import resolve_bearer_token, resolve_tls

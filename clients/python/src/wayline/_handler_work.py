@@ -19,7 +19,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextvars import Context, ContextVar, copy_context
-from multiprocessing.pool import ApplyResult, IMapIterator, Pool
+from multiprocessing.pool import ApplyResult, IMapIterator, Pool, ThreadPool
 from multiprocessing.process import BaseProcess
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -27,13 +27,21 @@ from typing import Any, NamedTuple
 from ._code_origin import get_package, is_application_function, is_called_by_application
 from ._interrupters import is_gevent_active
 from ._pool_jobs import OWNER_ATTRIBUTE, PoolJob, is_worker_alive, record_pool_use
-from ._processes import ProcessTree, ThreadChildren, read_process_file
+from ._process_marker import VARIABLE, MarkedJob, mark_fork, read_environment, read_process_file
+from ._processes import ProcessTree, ThreadChildren
 
-# It identifies a subprocess whose parent has ended, such as a shell's background job.
-_VARIABLE = "WAYLINE_HANDLER_CALL"
 _THREAD_ATTRIBUTE = "_wayline_work"
 _MARKER_ATTRIBUTE = "_wayline_marker"
 _POPEN_ENV_INDEX = 10
+_POOL_METHOD_NAMES = (
+    "apply_async",
+    "imap",
+    "imap_unordered",
+    "map",
+    "map_async",
+    "starmap",
+    "starmap_async",
+)
 _CALL_ID_PREFIX = secrets.token_hex(8)
 
 _call_numbers = itertools.count()
@@ -55,13 +63,17 @@ class _TaskCreation(NamedTuple):
     has_ended: threading.Event
 
 
+class _Callback(NamedTuple):
+    has_ended: threading.Event
+
+
 class _EnvironmentMarker(NamedTuple):
     """Sets the variable in the `multiprocessing` child that unpickles it."""
 
     call_id: str
 
     def __reduce__(self) -> tuple[object, ...]:
-        return os.putenv, (_VARIABLE, self.call_id)
+        return os.putenv, (VARIABLE, self.call_id)
 
 
 class HandlerWork:
@@ -112,10 +124,10 @@ class HandlerWork:
             and b"from multiprocessing." not in read_process_file(child_id, "cmdline")
         ]
         if root_ids or self.processes or self.has_marked_process:  # A scan takes milliseconds.
-            self.processes.update_members(root_ids, f"{_VARIABLE}={self.call_id}")
+            self.processes.update_members(root_ids, self.call_id)
         # A terminated pool leaves its jobs' subprocesses without a parent.
         if {getattr(pool, OWNER_ATTRIBUTE) for pool in self.created_pools} == {self.call_id}:
-            self.processes.update_members([], f"{_VARIABLE}={self.get_pool_marker()}")
+            self.processes.update_members([], self.get_pool_marker())
         return jobs
 
     def get_pool_marker(self) -> str:
@@ -165,9 +177,17 @@ def _start_pool_workers(work: HandlerWork | None) -> Iterator[None]:
         _pool_marker.reset(token)
 
 
-def _mark_forked_pool_worker() -> None:
-    if marker := _pool_marker.get():
-        os.environ[_VARIABLE] = marker
+def _record_fork() -> None:
+    if work := _get_current_work():
+        work.has_marked_process = True
+
+
+def _mark_forked_child() -> None:
+    if marker := _pool_marker.get():  # An idle worker is no work, so only its children are marked.
+        os.environ[VARIABLE] = marker
+    else:
+        work = _get_current_work()
+        mark_fork(work.call_id if work else None)
 
 
 def _get_current_work() -> HandlerWork | None:
@@ -182,6 +202,8 @@ def _is_running(job: object) -> bool:
             return not job.done() and job.get_loop().is_running()
         case _TaskCreation():
             return not job.has_ended.is_set() and job.loop.is_running()
+        case _Callback():
+            return not job.has_ended.is_set()
         case _Greenlet():
             return not job.greenlet.dead
         case subprocess.Popen():
@@ -194,8 +216,8 @@ def _is_running(job: object) -> bool:
 
 
 def _mark_environment(work: HandlerWork, options: dict[str, Any]) -> None:
-    environment = os.environ if options.get("env") is None else options["env"]
-    options["env"] = {**environment, _VARIABLE: work.call_id}
+    environment = read_environment() if options.get("env") is None else options["env"]
+    options["env"] = {**environment, VARIABLE: work.call_id}
     work.has_marked_process = True
 
 
@@ -233,7 +255,7 @@ def _run_shell_command(original: Callable[..., int], command: Any) -> int:
         work.has_marked_process = True
         # `/proc` shows the environment of the last `exec`, so `export` would not mark a subshell.
         script = shlex.quote(os.fsdecode(command))
-        command = f"{_VARIABLE}={work.call_id} exec /bin/sh -c {script} sh"
+        command = f"{VARIABLE}={work.call_id} exec /bin/sh -c {script} sh"
     return original(command)
 
 
@@ -255,13 +277,35 @@ def _start_thread(original: Callable[..., None], thread: threading.Thread) -> No
             work.library_threads = [*filter(is_worker_alive, work.library_threads), thread]
 
 
+def _bind_function(work: HandlerWork, function: Callable[..., object]) -> Callable[..., object]:
+    return record_work(work)(function)
+
+
+def _mark_function(work: HandlerWork, function: Callable[..., object]) -> Callable[..., object]:
+    work.has_marked_process = True
+    return MarkedJob(work.call_id, function)
+
+
+def _add_done_callback(
+    original: Callable[..., None], future: Future[Any], /, fn: Callable[..., object]
+) -> None:
+    """A future is done before its callbacks run."""
+    work = _get_current_work()
+    if not work or not is_application_function(fn, work.handler_package):
+        return original(future, fn)
+    callback = _Callback(threading.Event())
+    work.add_job(callback)
+    original(future, _bind_function(work, fn))
+    return original(future, lambda _: callback.has_ended.set())
+
+
 def _submit_thread_job(
     original: Callable[..., Future[Any]], executor: Any, function: Any, /, *args: Any, **kwargs: Any
 ) -> Future[Any]:
     work = _get_current_work()
-    # A subclass can send its jobs to another interpreter, which needs the function itself.
-    if work and type(executor) is ThreadPoolExecutor:
-        function = record_work(work)(function)
+    # Another interpreter needs the function itself.
+    if work and not any(base.__name__ == "InterpreterPoolExecutor" for base in type(executor).mro()):
+        function = _bind_function(work, function)
     with record_work(None):  # The pool's threads outlast the job, and serve other handlers.
         future = original(executor, function, *args, **kwargs)
     if work:
@@ -279,16 +323,25 @@ def _create_pool(original: Callable[..., None], pool: object, /, *args: Any, **k
 
 
 def _submit_process_job(
-    original: Callable[..., Future[Any]], executor: object, /, *args: Any, **kwargs: Any
+    original: Callable[..., Future[Any]], executor: Any, function: Any, /, *args: Any, **kwargs: Any
 ) -> Future[Any]:
-    work = _get_current_work()
+    if work := _get_current_work():
+        function = _mark_function(work, function)
     record_pool_use(executor, work.call_id if work else None)
     with _start_pool_workers(work):  # This can start the executor's processes.
-        future = original(executor, *args, **kwargs)
+        future = original(executor, function, *args, **kwargs)
     if work:
         work.add_job(future)
         work.add_job(PoolJob(executor, future, work.call_id))
     return future
+
+
+def _submit_pool_job(
+    original: Callable[..., object], pool: Pool, /, func: Any, *args: Any, **kwargs: Any
+) -> object:
+    if work := _get_current_work():
+        func = (_bind_function if isinstance(pool, ThreadPool) else _mark_function)(work, func)
+    return original(pool, func, *args, **kwargs)
 
 
 def _create_pool_result(
@@ -354,9 +407,11 @@ def _wrap_standard_library(uses_gevent: bool, uses_uvloop: bool) -> None:
     _wrap_method(ProcessPoolExecutor, "__init__", _create_pool)
     _wrap_method(ProcessPoolExecutor, "submit", _submit_process_job)
     _wrap_method(Pool, "__init__", _create_pool)
+    for name in _POOL_METHOD_NAMES:
+        _wrap_method(Pool, name, _submit_pool_job)
+    _wrap_method(Future, "add_done_callback", _add_done_callback)
     _wrap_method(ApplyResult, "__init__", _create_pool_result)
     _wrap_method(IMapIterator, "__init__", _create_pool_result)
-    os.register_at_fork(after_in_child=_mark_forked_pool_worker)
     _wrap_function(os, "system", _run_shell_command)
     _wrap_function(asyncio, "run_coroutine_threadsafe", _submit_coroutine)
 
@@ -383,3 +438,7 @@ def _wrap_method(owner: object, name: str, wrapper: Callable[..., object]) -> No
     # Of two threads, only one may wrap it. A lock could be inherited by a fork while it is held.
     if _wrapped_functions.setdefault((owner, name), call_wrapper) is call_wrapper:
         setattr(owner, name, call_wrapper)
+
+
+# At the import, because a pool's process marks its forks too, but calls no handler.
+os.register_at_fork(before=_record_fork, after_in_child=_mark_forked_child)

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._interrupters import is_gevent_active
+from ._process_marker import has_marker, has_variable, read_process_file
 
 BACKUP_VARIABLE = "WAYLINE_BACKUP_SETTINGS"
 _POLL_INTERVAL = 0.02
@@ -22,14 +23,6 @@ _READ_BYTES = 4096
 class _Process(NamedTuple):
     parent_id: int
     started_at: bytes  # It tells a process from a later one with its ID.
-
-
-def read_process_file(process_id: int, name: str) -> bytes:
-    """Returns no bytes if the process has ended, or the system has no `/proc`."""
-    try:
-        return Path(f"/proc/{process_id}/{name}").read_bytes()
-    except OSError:
-        return b""
 
 
 class ThreadChildren:
@@ -82,9 +75,9 @@ class ProcessTree:
     def __bool__(self) -> bool:
         return bool(self._members)
 
-    def update_members(self, root_ids: Iterable[int], variable: str | None = None) -> None:
-        """Drops ended members. Adds `root_ids`, the processes whose environment has `variable`
-        (`NAME=value`), and all descendants, except this process and backup processes.
+    def update_members(self, root_ids: Iterable[int], marker: str | None = None) -> None:
+        """Drops ended members. Adds `root_ids`, the processes that have `marker`, and all
+        descendants, except this process and backup processes.
         """
         processes = _list_processes()
         child_ids = defaultdict(list)
@@ -93,27 +86,34 @@ class ProcessTree:
             child_ids[process.parent_id].append(process_id)
             member = self._members.get(process_id)
             if (member and member.started_at == process.started_at) or (
-                variable and _has_variable(process_id, f"{variable}\0")
+                marker and has_marker(process_id, marker)
             ):
                 remaining_ids.append(process_id)
         members = {}
         while remaining_ids:
             process_id = remaining_ids.pop()
             remaining_ids += child_ids.pop(process_id, [])
-            if process_id != os.getpid() and not _has_variable(process_id, f"{BACKUP_VARIABLE}="):
+            if process_id != os.getpid() and not has_variable(process_id, f"{BACKUP_VARIABLE}="):
                 members[process_id] = processes[process_id]
         self._members = members
 
     def send_signal(self, number: int) -> bool:
         """Returns False if a member belongs to another user."""
         is_permitted = True
-        for process_id in self._members:
+        # A shell would start its next command if its child were signalled first.
+        for process_id in sorted(self._members, key=self._count_ancestors):
             try:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(process_id, number)
             except PermissionError:
                 is_permitted = False
         return is_permitted
+
+    def _count_ancestors(self, process_id: int) -> int:
+        members = self._members.copy()  # A listing is no snapshot, so reused IDs can form a cycle.
+        while member := members.pop(process_id, None):
+            process_id = member.parent_id
+        return len(self._members) - len(members)
 
 
 def kill_tree(root_id: int) -> None:
@@ -123,7 +123,3 @@ def kill_tree(root_id: int) -> None:
     while tree and tree.send_signal(signal.SIGKILL):
         time.sleep(_POLL_INTERVAL)
         tree.update_members([])
-
-
-def _has_variable(process_id: int, prefix: str) -> bool:
-    return f"\0{prefix}".encode() in b"\0" + read_process_file(process_id, "environ")
