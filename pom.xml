@@ -22,6 +22,7 @@
     <module>testing/store-simulator</module>
     <module>server</module>
     <module>clients/java</module>
+    <module>clients/java-shaded</module>
     <module>testing/checker</module>
     <module>testing/simulation</module>
     <module>testing/local-cluster</module>

@@ -1,6 +1,7 @@
 package dev.wayline.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wayline.cluster.LocalCluster;
 import java.nio.file.Files;
@@ -22,21 +23,42 @@ final class JavaClientDocumentationTest {
 
   @Test
   void examplesPrintWhatTheirCommentsState() throws Exception {
+    checkExamples(readExamples(), System.getProperty("java.class.path"));
+  }
+
+  /** The pinned jars come first, and hide the client's own versions. */
+  @Test
+  void onlyTheShadedClientWorksBesideOlderNettyAndProtobuf() throws Exception {
+    String pinnedJars = Path.of("target/pinned").toAbsolutePath() + "/*:";
+    Path shadedJar = Path.of("../java-shaded/target/wayline-client-shaded.jar").toAbsolutePath();
+    String code = readExamples();
+
+    checkExamples(
+        code.replace("com.google", "dev.wayline.shaded.com.google"), pinnedJars + shadedJar);
+    assertThatThrownBy(
+            () -> checkExamples(code, pinnedJars + System.getProperty("java.class.path")))
+        .hasMessageContaining("NoSuchMethodError");
+  }
+
+  private static String readExamples() throws Exception {
     String page = Files.readString(Path.of("../../docs/java-client.md"));
-    String code = String.join("\n", findMatches("(?s)```java\\R(.*?)```", page));
+    return String.join("\n", findMatches("(?s)```java\\R(.*?)```", page));
+  }
+
+  private void checkExamples(String code, String classPath) throws Exception {
     String program =
         "%s class Manual { public static void main(String[] arguments) throws Exception { %s } }"
             .formatted(String.join("", findMatches(IMPORT, code)), code.replaceAll(IMPORT, ""));
 
     try (LocalCluster cluster = LocalCluster.newBuilder().setServerCount(1).start()) {
       List<String> output =
-          runProgram(program.replaceAll("127.0.0.1:740\\d", cluster.getEndpoint(0)));
+          runProgram(program.replaceAll("127.0.0.1:740\\d", cluster.getEndpoint(0)), classPath);
 
       assertThat(output).isNotEmpty().isEqualTo(findMatches("// prints (.*)", code));
     }
   }
 
-  private List<String> runProgram(String program) throws Exception {
+  private List<String> runProgram(String program, String classPath) throws Exception {
     Files.writeString(directory.resolve("Manual.java"), program);
     Path output = directory.resolve("stdout");
     Path errors = directory.resolve("stderr");
@@ -46,7 +68,7 @@ final class JavaClientDocumentationTest {
             .directory(directory.toFile())
             .redirectOutput(output.toFile())
             .redirectError(errors.toFile());
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", classPath);
     Process process = builder.start();
     process.waitFor(3, TimeUnit.MINUTES);
     assertThat(process.destroyForcibly().waitFor()).as("%s", Files.readString(errors)).isZero();

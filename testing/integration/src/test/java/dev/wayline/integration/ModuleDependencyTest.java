@@ -26,6 +26,7 @@ class ModuleDependencyTest {
           Map.entry("backup", Set.of("api", "core", "transport")),
           Map.entry("server", Set.of("api", "core", "transport", "store", "backup")),
           Map.entry("client", Set.of("api")),
+          Map.entry("client-shaded", Set.of("client")),
           Map.entry("examples", Set.of("api", "client")),
           // These two judge the server, so they share no code with it.
           Map.entry("simulator", Set.of()),
