@@ -240,6 +240,10 @@ final class QueueCommand extends QueueAdministrationCommand {
               names = "--refund-attempt",
               description = "Do not count the attempt toward the queue's max_attempts.")
           boolean refundsAttempt,
+      @Option(
+              names = "--dead-letter",
+              description = "Make dead letters of them, whatever attempts remain.")
+          boolean isDeadLetter,
       @Mixin RequestId requestId)
       throws IOException, InterruptedException {
     NackRequest.Builder request =
@@ -249,6 +253,7 @@ final class QueueCommand extends QueueAdministrationCommand {
             .setDelayMs(toMillis(delay.value))
             .setError(error)
             .setRefundAttempt(refundsAttempt)
+            .setDeadLetter(isDeadLetter)
             .setRequestId(requestId.value);
     return printReceiptResults(
         deliveries, sendRequest(Request.newBuilder().setNack(request)).getNack());

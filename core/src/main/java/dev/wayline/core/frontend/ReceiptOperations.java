@@ -95,11 +95,19 @@ final class ReceiptOperations {
     Validation.checkError(request.getError(), request.getReceiptsCount());
     Command.Settle.Builder nack = Command.Settle.newBuilder().setDurationMs(delayMillis);
     Command.Release.Builder release = Command.Release.newBuilder().setDelayMs(delayMillis);
-    if (!request.getError().isEmpty() || request.getRefundAttempt()) {
-      NackReason.Builder reason =
-          NackReason.newBuilder()
-              .setError(request.getError())
-              .setRefundAttempt(request.getRefundAttempt());
+    if (request.getDeadLetter()) {
+      if (request.getRefundAttempt()) {
+        throw Validation.createInvalid("dead_letter and refund_attempt are both set; set one");
+      }
+      clientRequest.requireLevel4("dead_letter");
+    }
+    NackReason reason =
+        NackReason.newBuilder()
+            .setError(request.getError())
+            .setRefundAttempt(request.getRefundAttempt())
+            .setDeadLetter(request.getDeadLetter())
+            .build();
+    if (!reason.equals(NackReason.getDefaultInstance())) {
       nack.setReason(reason);
       release.setReason(reason);
     }

@@ -53,6 +53,22 @@ final class AttemptHistoryTest {
         .contains(expectedError);
   }
 
+  @ParameterizedTest
+  @CsvSource({"key", "''"})
+  void nackMakesADeadLetterOnRequestAlsoAfterARedrive(String key) {
+    script.enqueueMessage(key);
+    for (String error : List.of("invalid row", "still invalid")) {
+      sendNack(dequeueMessage(), NackRequest.newBuilder().setError(error).setDeadLetter(true));
+      script.cluster.killAllServers();
+      script.cluster.startAllServers();
+
+      assertThat(MessageOperator.listAllMessages(script.clients, QUEUE, "dead", 30))
+          .extracting(ListedMessage::getLastError)
+          .containsExactly(error);
+      redriveQueue();
+    }
+  }
+
   @Test
   void uncountedAttemptsAreThoseRefundedOrBeforeARedrive() {
     script.enqueueMessage("key");

@@ -23,6 +23,9 @@ final class SettlementRules {
       "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked";
   static final String MISSING_ERROR = "the attempt ended without an error text from its consumer";
 
+  private static final QueueSettings SINGLE_ATTEMPT =
+      QueueSettings.newBuilder().setMaxAttempts(1).build();
+
   private SettlementRules() {}
 
   /** What follows from a key's reply to the probe of a task's lease. */
@@ -38,9 +41,10 @@ final class SettlementRules {
   /** Returns the messages of {@code row}, which is in flight, as retries or dead letters. */
   static List<Entry> endAttempt(
       DeliveryRow row, NackReason reason, QueueSettings settings, long dueWallMillis) {
+    QueueSettings limit = reason.getDeadLetter() ? SINGLE_ATTEMPT : settings;
     return MessageRules.splitIfBatch(row.encodeEntry()).stream()
         .map(message -> countAttempt(message, reason, row.state == DeliveryState.UNSENT))
-        .map(message -> MessageRules.endDelivery(message, settings, dueWallMillis))
+        .map(message -> MessageRules.endDelivery(message, limit, dueWallMillis))
         .map(message -> explainDeadLetter(message, reason))
         .toList();
   }
