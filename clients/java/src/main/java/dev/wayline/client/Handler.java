@@ -9,7 +9,8 @@ public interface Handler {
    * status is set.
    *
    * @return what to commit; empty for a message without a key
-   * @throws Exception to have the message delivered again after a backoff
+   * @throws Exception to have the message delivered again after a backoff, unless it is a {@link
+   *     PermanentException}
    */
   Completion handleMessage(ReceivedMessage message) throws Exception;
 }

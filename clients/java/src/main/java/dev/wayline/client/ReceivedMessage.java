@@ -107,6 +107,20 @@ public final class ReceivedMessage extends Grant {
     return sendNack(createNackRequest(delay, error, /* refundsAttempt= */ true));
   }
 
+  /** Like {@link #nack(Duration, String)}, but makes a dead letter, whatever attempts remain. */
+  public Outcome<ReceiptResult> makeDeadLetter(String error) throws InterruptedException {
+    Request.Builder request =
+        createNackRequest(Duration.ZERO, error, /* refundsAttempt= */ false).toBuilder();
+    request.getNackBuilder().setDeadLetter(true);
+    return sendNack(request.build());
+  }
+
+  /** Ends the attempt after its handler's {@code failure}. */
+  void failAttempt(Throwable failure, Duration delay) throws InterruptedException {
+    String error = ErrorText.describeFailure(failure);
+    var unused = failure instanceof PermanentException ? makeDeadLetter(error) : nack(delay, error);
+  }
+
   /**
    * Publishes a task's checkpoint, enqueues its follow-ups, acknowledges it and releases its key,
    * all or nothing. A message without a key takes only an empty completion, which acknowledges it.

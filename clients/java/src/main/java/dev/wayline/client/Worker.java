@@ -183,7 +183,7 @@ public final class Worker implements AutoCloseable {
     failureBackoff.recordFailure(message.getDelivery().getMessageId());
     try {
       // Safe after an unknown completion too: only the first of the two takes effect.
-      message.nack(computeBackoff(message.getDelivery()), ErrorText.describeFailure(failure));
+      message.failAttempt(failure, computeBackoff(message.getDelivery()));
     } catch (InterruptedException e) {
       // A thread that the handler started has interrupted this one. Closing repeats the nack.
     }

@@ -101,7 +101,8 @@ final class HandlerWorkTest extends ClientTestBase {
   @Test
   void signalStartsNoFurtherStepOfAScript(@TempDir Path directory) throws Exception {
     Path stepFile = directory.resolve("step");
-    String jobs = "for index in $(seq 50); do (sleep 0.5; sleep 80; : >%s) & done; ".formatted(stepFile);
+    String jobs =
+        "for index in $(seq 50); do (sleep 0.5; sleep 80; : >%s) & done; ".formatted(stepFile);
     runAttempt(Ending.EXCEPTION, () -> startScript(jobs + "sleep 1; echo $!; wait"));
 
     assertThat(wasRunningAtNack.get()).isFalse();
