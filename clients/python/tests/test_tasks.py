@@ -586,7 +586,7 @@ def test_polled_task_is_refunded_after_an_interrupt_before_its_block(fake, queue
     def raise_interrupt(self, task):
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(wayline._worker.Worker, "_process_task", raise_interrupt)
+    monkeypatch.setattr(wayline._worker.WorkerLoop, "_process_task", raise_interrupt)
     with pytest.raises(KeyboardInterrupt):
         queue.run_worker(lambda task: None)
     wait_until(lambda: fake.get_values("nack", "refund_attempt") == [True], timeout=20)

@@ -16,6 +16,7 @@ from ._errors import (
     WaylineError,
 )
 from ._group import Group, GroupStatus
+from ._handler_process import HandlerProcessError
 from ._lease import Lease, LeaseHandle
 from ._models import (
     Completion,
@@ -35,7 +36,9 @@ from ._models import (
     State,
     StateInfo,
 )
+from ._multi_queue_worker import Worker
 from ._queue import Queue
+from ._retry import PermanentError, RetryPolicy
 from ._task import Task
 
 __all__ = [
@@ -47,6 +50,7 @@ __all__ = [
     "Group",
     "GroupClosedError",
     "GroupStatus",
+    "HandlerProcessError",
     "InvalidRequestError",
     "KeyInfo",
     "KeyPolicy",
@@ -63,15 +67,18 @@ __all__ = [
     "NotFoundError",
     "NotModifiedError",
     "OutcomeUnknownError",
+    "PermanentError",
     "Priority",
     "Queue",
     "QueueSettings",
     "QueueStatus",
     "Refusal",
+    "RetryPolicy",
     "State",
     "StateInfo",
     "Task",
     "UnavailableError",
     "VersionMismatchError",
     "WaylineError",
+    "Worker",
 ]

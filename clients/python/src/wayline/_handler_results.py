@@ -36,6 +36,15 @@ class DeferredWorkError(TypeError):
         )
 
 
+def check_blocking(handler: object) -> None:
+    if (
+        inspect.iscoroutinefunction(handler)
+        or inspect.isgeneratorfunction(handler)
+        or inspect.isasyncgenfunction(handler)
+    ):
+        raise DeferredWorkError("is a coroutine or generator function")
+
+
 def check_finished(result: object) -> None:
     """Raises `DeferredWorkError` for work that has not ended, and the error of a failed future.
 

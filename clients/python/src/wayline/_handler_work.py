@@ -166,6 +166,15 @@ def record_work(work: HandlerWork | None) -> Iterator[None]:
         _current_work.reset(token)
 
 
+def adopt_process(process: BaseProcess) -> str:
+    """Makes a running `process` the work of the present call, and returns that call's marker."""
+    work = _get_current_work()
+    assert work
+    work.has_marked_process = True
+    work.add_job(process)
+    return work.call_id
+
+
 @contextlib.contextmanager
 def _start_pool_workers(work: HandlerWork | None) -> Iterator[None]:
     """An idle worker is no work, and can serve other handlers later."""
@@ -304,7 +313,9 @@ def _submit_thread_job(
 ) -> Future[Any]:
     work = _get_current_work()
     # Another interpreter needs the function itself.
-    if work and not any(base.__name__ == "InterpreterPoolExecutor" for base in type(executor).mro()):
+    if work and not any(
+        base.__name__ == "InterpreterPoolExecutor" for base in type(executor).mro()
+    ):
         function = _bind_function(work, function)
     with record_work(None):  # The pool's threads outlast the job, and serve other handlers.
         future = original(executor, function, *args, **kwargs)

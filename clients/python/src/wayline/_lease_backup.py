@@ -18,7 +18,7 @@ from typing import Any
 from ._backup import MAX_SLOT_COUNT, BackupProcess, Slot
 from ._clock import read_clock
 from ._locks import create_reentrant_lock
-from ._processes import read_process_file
+from ._process_marker import read_process_file
 from ._protocol import Json
 
 _IDLE_TIMEOUT = 30.0

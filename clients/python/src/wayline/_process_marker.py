@@ -11,15 +11,16 @@ import mmap
 import os
 import sys
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 VARIABLE = "WAYLINE_HANDLER_CALL"
 
 _libc = ctypes.PyDLL(None)  # It keeps the GIL, under which Python changes the environment.
 
 
-class MarkedJob(NamedTuple):
+@dataclass(frozen=True)
+class MarkedJob:
     """Runs `function` in a pool's process, whose other jobs belong to other calls."""
 
     marker: str

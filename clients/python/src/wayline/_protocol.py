@@ -13,11 +13,19 @@ CLOCK_DRIFT_MARGIN = 0.02
 DEDUPLICATION_WINDOW = 300.0
 DEFAULT_RESUME_TIMEOUT = 300.0
 DEFAULT_TTL = 30.0
+MAX_ATTRIBUTE_BYTES = 16 << 10
+MAX_ATTRIBUTE_COUNT = 32
+MAX_BATCH_BYTES = 8 << 20
+MAX_BATCH_COUNT = 10_000
+MAX_DELAY = 14 * 24 * 3600
 MAX_ERROR_BYTES = 4096
 MAX_FRAME_BYTES = 32 << 20
 MAX_INLINE_STATE_BYTES = 64 << 10
+MAX_KEY_BYTES = 1024
 MAX_KEY_PAGE_SIZE = 1000
+MAX_MESSAGE_BYTES = 1 << 20
 MAX_MESSAGE_PAGE_SIZE = 1000
+MAX_NAME_BYTES = 256
 MAX_STATE_BYTES = 1 << 30
 
 # Below the server's limit of 60 s, because a frozen server is noticed only when a poll ends.
@@ -43,12 +51,13 @@ def encode_bytes(data: bytes) -> str:
     return binascii.b2a_base64(data, newline=False).decode("ascii")
 
 
-def encode_nack(delay: float, error: str, refund_attempt: bool) -> Json:
+def encode_nack(delay: float, error: str, refund_attempt: bool, dead_letter: bool = False) -> Json:
     """Omits the fields that have their defaults, because earlier servers refuse unknown ones."""
     return {
         "delay_ms": encode_duration("delay", delay),
         "error": error.encode(errors="replace")[:MAX_ERROR_BYTES].decode(errors="ignore") or None,
         "refund_attempt": refund_attempt or None,
+        "dead_letter": dead_letter or None,
     }
 
 

@@ -1,6 +1,5 @@
 """Messages, tasks and the administration of one queue."""
 
-import contextlib
 import functools
 import itertools
 import math
@@ -30,23 +29,20 @@ from ._models import (
     parse_queue_settings,
     parse_queue_status,
 )
-from ._processes import ThreadChildren
 from ._protocol import (
     DEFAULT_TTL,
     MAX_MESSAGE_PAGE_SIZE,
     Json,
     compute_expiry,
-    encode_duration,
     encode_nack,
     encode_ttl,
 )
 from ._refunds import create_refund
-from ._renewer import logger
+from ._registration import Registration, WorkerSettings, run_handlers
 from ._request_ids import parse_partition_count
+from ._retry import DEFAULT_RETRY, RetryPolicy
 from ._task import Task
-from ._task_timer import DEFAULT_KILL_DELAY, HandlerLimits
-from ._worker import Worker
-from ._worker_group import WorkerGroup
+from ._task_timer import DEFAULT_KILL_DELAY
 
 
 class Queue:
@@ -148,12 +144,15 @@ class Queue:
         delay: float = 0,
         error: str = "",
         refund_attempt: bool = False,
+        dead_letter: bool = False,
     ) -> list[Refusal]:
         """Makes `messages` ready again after `delay` seconds. Returns those that were refused.
 
-        `error` and `refund_attempt` are as in `Task.nack`.
+        The other arguments are as in `Task.nack`.
         """
-        return self._send_receipts("nack", messages, **encode_nack(delay, error, refund_attempt))[0]
+        return self._send_receipts(
+            "nack", messages, **encode_nack(delay, error, refund_attempt, dead_letter)
+        )[0]
 
     def extend(
         self, messages: Iterable[Message], *, visibility: float = DEFAULT_TTL
@@ -178,13 +177,14 @@ class Queue:
         task_timeout: float | None = None,
         grace_period: float | None = None,
         kill_delay: float | None = DEFAULT_KILL_DELAY,
+        retry: RetryPolicy = DEFAULT_RETRY,
     ) -> None:
         """Calls `handler` for each task until `stop` is set, also after outages.
 
         A task is completed when `handler` returns, unless `handler` has ended the task. A returned
         `Completion`, `FollowUp` or list of `FollowUp` is committed. If `handler` raises, or returns
-        those inside another value, the error is logged and the task returns to the queue with a
-        backoff. If it returns unfinished work, such as a coroutine, the task returns to the queue
+        those inside another value, the error is logged and `retry` decides about the next
+        attempt. If it returns unfinished work, such as a coroutine, the task returns to the queue
         and this method raises `TypeError`.
 
         A `concurrency` above 1 runs that many handlers on threads. A handler that runs for
@@ -194,50 +194,23 @@ class Queue:
         until its work has ended. If that takes `kill_delay` seconds, this process exits; with None
         it waits without limit. The work of a handler that raises or loses its lease ends likewise.
         """
-        is_stopping = (stop or threading.Event()).is_set
-        self._run_worker(
-            handler, visibility, is_stopping, concurrency, task_timeout, grace_period, kill_delay
+        run_handlers(
+            [self._create_registration(handler, visibility, task_timeout, retry)],
+            WorkerSettings(concurrency, grace_period, kill_delay),
+            (stop or threading.Event()).is_set,
         )
 
-    def _run_worker(
+    def _create_registration(
         self,
         handler: Callable[[Task], object],
         visibility: float,
-        is_stopping: Callable[[], bool],
-        concurrency: int,
         task_timeout: float | None,
-        grace_period: float | None,
-        kill_delay: float | None,
-        *,
-        uses_interrupt: bool = True,
-    ) -> None:
-        if concurrency < 1:
-            raise ValueError(f"concurrency must be at least 1, not {concurrency}")
-        if task_timeout is not None:
-            encode_ttl("task_timeout", task_timeout)
-        if grace_period is not None:
-            encode_duration("grace_period", grace_period)
-        if kill_delay is not None:
-            encode_ttl("kill_delay", kill_delay)
-        limits = HandlerLimits(task_timeout or math.inf, kill_delay or math.inf, uses_interrupt)
-        group = WorkerGroup(is_stopping, grace_period)
-
-        def run_loop() -> None:
-            with contextlib.ExitStack() as stack:
-                try:
-                    slot = stack.enter_context(self._backup.reserve_slot())
-                except OSError as error:
-                    logger.warning("no task is extended while a handler holds the GIL: %s", error)
-                    slot = None
-                consumer = Consumer(
-                    self._caller, self._path, self._get_owner, group.is_active, slot
-                )
-                children = stack.enter_context(contextlib.closing(ThreadChildren()))
-                Worker(
-                    self.name, consumer, handler, visibility, limits, group, slot, children
-                ).run()
-
-        group.run_loops(run_loop, concurrency)
+        retry: RetryPolicy,
+    ) -> Registration:
+        create_consumer = functools.partial(Consumer, self._caller, self._path, self._get_owner)
+        return Registration(
+            self.name, create_consumer, self._backup, handler, visibility, task_timeout, retry
+        )
 
     def get_status(self) -> QueueStatus:
         return parse_queue_status(self._caller.call_json(Request("GET", self._path)))

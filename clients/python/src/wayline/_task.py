@@ -9,7 +9,6 @@ from types import TracebackType
 
 from . import _state
 from ._caller import Caller, Request, compute_attempt_timeout
-from ._clock import jitter
 from ._error_text import format_error
 from ._errors import OutcomeUnknownError, WaylineError
 from ._lease import LeaseHandle
@@ -25,8 +24,8 @@ from ._protocol import (
 )
 from ._refunds import create_refund
 from ._renewer import Renewer, logger
+from ._retry import DEFAULT_RETRY
 
-_MAX_REDELIVERY_DELAY = 300
 # The backup process must be able to repeat a call that delivers a task, from a record of 8 KiB.
 _MAX_BYTES_WITH_NEXT = 6 << 10
 
@@ -63,6 +62,7 @@ class Task(LeaseHandle):
         self._needs_completion = True
         self._is_taken_over = False  # The worker has ended the lease, to end the handler's work.
         self._was_stopped = False
+        self._retry = DEFAULT_RETRY
         self._is_grace_period_over: Callable[[], bool] = lambda: False
         self._visibility = visibility
         name = f"key {message.key!r}" if message.key else f"message {message.message_id}"
@@ -96,19 +96,26 @@ class Task(LeaseHandle):
         return int(response.get("version", 0))
 
     def nack(
-        self, delay: float | None = None, *, error: str = "", refund_attempt: bool = False
+        self,
+        delay: float | None = None,
+        *,
+        error: str = "",
+        refund_attempt: bool = False,
+        dead_letter: bool = False,
     ) -> None:
         """Returns the task to its queue, unless it has ended already.
 
-        The default `delay` doubles with each failure from 1 s to 5 minutes, less up to half. The
-        first 4 KiB of `error` are stored with the message. With `refund_attempt`, the attempt does
-        not count toward the queue's `max_attempts`.
+        The default `delay` follows the worker's `RetryPolicy`. The first 4 KiB of `error` are
+        stored with the message. With `refund_attempt`, the attempt does not count toward the
+        queue's `max_attempts`. With `dead_letter`, no further attempt is made.
         """
+        if refund_attempt and dead_letter:
+            raise ValueError("dead_letter and refund_attempt are both set; set one")
         self._needs_completion = False
         if delay is None:
-            max_delay = min(2 ** min(self._failure_count, 16), _MAX_REDELIVERY_DELAY)
-            delay = jitter.uniform(max_delay / 2, max_delay)
-        self._end_lease(self._create_request("nack", **encode_nack(delay, error, refund_attempt)))
+            delay = self._retry._draw_delay(self._failure_count)
+        fields = encode_nack(delay, error, refund_attempt, dead_letter)
+        self._end_lease(self._create_request("nack", **fields))
 
     def __enter__(self) -> "Task":
         return self
@@ -201,7 +208,13 @@ class Task(LeaseHandle):
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""
         try:
             delay = 0 if refund_attempt else None
-            self.nack(delay, error=format_error(cause), refund_attempt=refund_attempt)
+            is_final = not refund_attempt and self._retry._is_final(cause, self._failure_count)
+            self.nack(
+                delay,
+                error=format_error(cause),
+                refund_attempt=refund_attempt,
+                dead_letter=is_final,
+            )
         except WaylineError as error:
             logger.warning("nack of message %s failed: %s", self.message_id, error)
 

@@ -1,6 +1,5 @@
-"""The loop of `Queue.run_worker`, and what a handler's exception means."""
+"""One loop of a worker, and what a handler's exception means."""
 
-import inspect
 import itertools
 import os
 import signal
@@ -11,13 +10,15 @@ from dataclasses import dataclass
 
 from ._background import REFUND_TIMEOUT, ThreadStartError, run_cleanup, start_thread
 from ._backup import Slot
-from ._clock import jitter
+from ._clock import jitter, read_clock
 from ._consumer import Consumer
 from ._errors import AccessDeniedError, DataCorruptedError, OutcomeUnknownError, UnavailableError
 from ._handler_results import DeferredWorkError, create_completion
+from ._handler_slots import MAX_RESERVED_POLL_DURATION, SlotUser
 from ._notifier import Notifier
 from ._processes import ThreadChildren
 from ._renewer import logger
+from ._retry import RetryPolicy
 from ._task import Task
 from ._task_timer import HandlerCancelledError, HandlerLimits, TaskTimer
 from ._worker_group import WorkerGroup
@@ -28,24 +29,21 @@ _STOP_POLL_INTERVAL = 0.1
 
 
 @dataclass
-class Worker:
+class WorkerLoop:
     queue_name: str
     consumer: Consumer
     handler: Callable[[Task], object]
+    end_call: Callable[[], None] | None
     visibility: float
     limits: HandlerLimits
+    retry: RetryPolicy
     group: WorkerGroup
+    slot_user: SlotUser
     backup_slot: Slot | None
     children: ThreadChildren
     _polled_task: Task | None = None  # Set until the task's `with` block owns it.
 
     def run(self) -> None:
-        if (
-            inspect.iscoroutinefunction(self.handler)
-            or inspect.isgeneratorfunction(self.handler)
-            or inspect.isasyncgenfunction(self.handler)
-        ):
-            raise DeferredWorkError("is a coroutine or generator function")
         process_id = os.getpid()  # A child that the handler forks must not become a second worker.
         try:
             self._process_tasks(process_id)
@@ -65,7 +63,7 @@ class Worker:
                 continue
             try:
                 task = self._process_task(task)
-                self.group.record_success()
+                self.group.record_success(self.queue_name)
             except BaseException as error:
                 if os.getpid() != process_id or _ends_worker(error):
                     raise
@@ -78,13 +76,14 @@ class Worker:
                     self.queue_name,
                 )
                 if not task._is_interrupted():
-                    self.group.pause_after_failure(task.message_id)
+                    self.slot_user.release_slot()
+                    self.group.pause_after_failure(self.queue_name, task.message_id)
                 task = None
 
     def _poll_task(self) -> Task | None:
         self.consumer.end_completion()
         try:
-            return self._receive_task()
+            return self._receive_task() if self.slot_user.begin_poll() else None
         except (
             DataCorruptedError,
             OutcomeUnknownError,
@@ -95,6 +94,7 @@ class Worker:
                 raise
             # A damaged object holds only some of the messages; the others are delivered.
             logger.warning("dequeue from queue %r failed: %s", self.queue_name, error)
+            self.slot_user.release_slot()
             self.group.pause_loop(jitter.uniform(0, _POLL_DURATION))
             return None
 
@@ -117,9 +117,12 @@ class Worker:
                 task._refund_attempt(None)
 
         poll: Future[Task | None] = Future()
+        empty_at = read_clock() + MAX_RESERVED_POLL_DURATION
         try:
             start_thread(run_poll, poll)
             while not has_ended and self.group.is_active():
+                if read_clock() >= empty_at:
+                    self.slot_user.record_empty_queue()
                 notifier.wait_for(lambda: has_ended, _STOP_POLL_INTERVAL)
             if notifier.wait_for(lambda: has_ended, _POLL_DURATION - _STOP_POLL_INTERVAL):
                 self._polled_task = poll.result()
@@ -135,10 +138,11 @@ class Worker:
         with task:
             self._polled_task = None
             self.consumer.end_completion()
+            task._retry = self.retry
             task._renewer.set_backup(self.backup_slot)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()
             # After a stop, its handler could outlast the grace period.
-            if is_claimed or not self.group.is_active():
+            if is_claimed or not self.slot_user.begin_task() or not self.group.is_active():
                 task._refund_attempt(None)
                 return None
             try:
@@ -147,7 +151,11 @@ class Worker:
                 timer = TaskTimer(
                     task, self.handler, self.limits, is_over, self.backup_slot, self.children
                 )
-                result = timer.call_handler()
+                try:
+                    result = timer.call_handler()
+                finally:
+                    if self.end_call:
+                        self.end_call()
                 if not task._needs_completion or task._renewer.is_inherited():
                     return None
                 completion = create_completion(result)
@@ -162,7 +170,7 @@ class Worker:
                 raise
             # Not earlier, because a handler could take the upload's error for a failure.
             task._is_grace_period_over = self.group.is_grace_period_over
-            if not self.group.is_active():
+            if not self.group.is_active() or self.slot_user.should_yield():
                 task._send_completion(completion)
                 return None
             return self.consumer.complete_and_receive(task, completion, self.visibility)

@@ -1,9 +1,10 @@
-"""What the loops of one `Queue.run_worker` call share: their threads, stop and backoff."""
+"""What the loops of one worker share: their threads, stop and backoff."""
 
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 
 from ._clock import jitter, read_clock
 from ._notifier import Notifier
@@ -20,20 +21,20 @@ class WorkerGroup:
         self.grace_period = grace_period
         self._stopped_at = math.inf
         self._errors: list[BaseException] = []
-        # The messages that failed since the last success. One that fails repeatedly counts once.
-        self._failed_message_ids: set[str] = set()
+        # Each queue's messages that failed since its last success. A repeated failure counts once.
+        self._failed_message_ids: defaultdict[str, set[str]] = defaultdict(set)
 
-    def run_loops(self, run_loop: Callable[[], None], concurrency: int) -> None:
+    def run_loops(self, loops: Sequence[Callable[[], None]]) -> None:
         """An exception of one loop, or on this thread, drains the others and is then raised."""
-        if concurrency == 1:
+        if len(loops) == 1:
             try:
-                run_loop()
+                loops[0]()
             except BaseException as error:
                 self._errors.append(error)  # This ends a poll that is still open.
                 raise
             return
 
-        def run_and_record() -> None:
+        def run_and_record(run_loop: Callable[[], None]) -> None:
             try:
                 run_loop()
             except BaseException as error:
@@ -49,8 +50,10 @@ class WorkerGroup:
         notifier = Notifier()
         running_threads: set[threading.Thread] = set()
         try:
-            for _ in range(concurrency):
-                thread = threading.Thread(target=run_and_record, name="wayline-worker", daemon=True)
+            for loop in loops:
+                thread = threading.Thread(
+                    target=run_and_record, args=[loop], name="wayline-worker", daemon=True
+                )
                 running_threads.add(thread)
                 thread.start()
             notifier.wait_for(have_loops_ended)
@@ -76,12 +79,13 @@ class WorkerGroup:
         while self.is_active() and (remaining := deadline - read_clock()) > 0:
             time.sleep(min(remaining, _STOP_POLL_INTERVAL))
 
-    def record_success(self) -> None:
-        self._failed_message_ids.clear()
+    def record_success(self, queue_name: str) -> None:
+        self._failed_message_ids[queue_name].clear()
 
-    def pause_after_failure(self, message_id: str) -> None:
+    def pause_after_failure(self, queue_name: str, message_id: str) -> None:
         """Failing is faster than working, so a broken worker would take most of the messages."""
-        if len(self._failed_message_ids) < _FAILURES_BEFORE_PAUSE + _MAX_DOUBLING_COUNT:
-            self._failed_message_ids.add(message_id)
-        if (doubling_count := len(self._failed_message_ids) - _FAILURES_BEFORE_PAUSE) >= 0:
+        failed_ids = self._failed_message_ids[queue_name]
+        if len(failed_ids) < _FAILURES_BEFORE_PAUSE + _MAX_DOUBLING_COUNT:
+            failed_ids.add(message_id)
+        if (doubling_count := len(failed_ids) - _FAILURES_BEFORE_PAUSE) >= 0:
             self.pause_loop(_FIRST_PAUSE * 2**doubling_count * jitter.uniform(0.5, 1))

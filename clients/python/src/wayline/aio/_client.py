@@ -13,6 +13,8 @@ from .._clock import read_clock
 from .._code_origin import get_package
 from .._models import KeyInfo, Message, Refusal
 from .._protocol import DEFAULT_TTL
+from .._registration import WorkerSettings, run_handlers
+from .._retry import DEFAULT_RETRY, RetryPolicy
 from .._task_timer import DEFAULT_KILL_DELAY
 from ._lease import Lease, Task
 from ._threads import Wrapper, delay_exit_after_close, run_call, wrap_method
@@ -79,6 +81,7 @@ class Queue(Wrapper[_queue.Queue]):
         task_timeout: float | None = None,
         grace_period: float | None = None,
         kill_delay: float | None = DEFAULT_KILL_DELAY,
+        retry: RetryPolicy = DEFAULT_RETRY,
     ) -> None:
         """Awaits `handler` for each task. It is cancelled at a loss and at `task_timeout`.
 
@@ -108,18 +111,11 @@ class Queue(Wrapper[_queue.Queue]):
         def is_stopping() -> bool:
             return cancelled.is_set() or loop.is_closed() or (stop is not None and stop.is_set())
 
-        result = start_thread(
-            lambda: self._blocking._run_worker(
-                call_handler,
-                visibility,
-                is_stopping,
-                concurrency,
-                task_timeout,
-                grace_period,
-                kill_delay,
-                uses_interrupt=False,
-            )
+        registration = self._blocking._create_registration(
+            call_handler, visibility, task_timeout, retry
         )
+        settings = WorkerSettings(concurrency, grace_period, kill_delay, uses_interrupt=False)
+        result = start_thread(lambda: run_handlers([registration], settings, is_stopping))
         try:
             delay_exit_after_close(loop, result)
             await asyncio.wrap_future(result)

@@ -1,0 +1,43 @@
+"""Handlers that a child process can import."""
+
+import fcntl
+import os
+import re
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import wayline
+
+
+class RowError(Exception):
+    def __init__(self, row_index, reason):
+        super().__init__(f"row {row_index}: {reason}")
+        self.lock = threading.Lock()
+
+
+def count_attempts(task):
+    assert task.is_valid
+    task.write_state(b"%s %d" % (task.body, task.attempt))
+    with_pid = b"%s %d" % (task.read_progress().data, os.getpid())
+    return wayline.Completion(with_pid, follow_ups=(wayline.FollowUp(task.key, b"") for _ in "ab"))
+
+
+def raise_row_error(task):
+    raise RowError(7, "invalid")
+
+
+def exit_process(task):
+    os._exit(3)
+
+
+def hold_gil_and_lock(task):
+    """Holds the lock of the file in its body, as does a subprocess in a session of its own."""
+    path = Path(os.fsdecode(task.body))
+    with path.open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        command = [sys.executable, "-c", "import time; time.sleep(600)"]
+        subprocess.Popen(command, stdout=file, start_new_session=task.key == "session")
+        path.with_suffix(".started").touch()
+        re.match("(a+)+b", "a" * 100)
