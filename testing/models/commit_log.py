@@ -22,7 +22,7 @@ class Rule(Enum):
     ACKNOWLEDGE_ONLY_A_PREFIX = auto()
     FIND_THE_END_BY_A_FENCE = auto()
     RECOVER_BY_CAS_ON_THE_VERSION_READ = auto()
-    NEVER_DELETE_A_FENCE = auto()
+    DELETE_A_FENCE_ONLY_AFTER_THE_CLOSE = auto()
     LOG_ONLY_AFTER_THE_ATTACH_IS_PROVED = auto()
     LOG_NOTHING_ONCE_A_DETACH_BEGINS = auto()
     TRUNCATE_BELOW_EVERY_ROOT = auto()
@@ -81,6 +81,8 @@ class State(NamedTuple):
     takeover_count: int = 0
     # The number of entries that had been built when the store went back.
     rollback_slot: int | None = None
+    # The writer builds and acknowledges no further entry.
+    is_closed: bool = False
 
 
 def replace_at(values: tuple[T, ...], index: int, value: T) -> tuple[T, ...]:
@@ -154,12 +156,16 @@ class Model:
         for slot, value in enumerate(state.slots):
             if value != EMPTY and (self._may_truncate(state, slot) or self._may_sweep(state, slot)):
                 yield store_slot(state, slot, EMPTY)
+        if self.scenario.has_sweep and FENCE in state.slots:
+            yield state._replace(is_closed=True)
         if self.scenario.has_rollback and state.rollback_slot is None:
             yield state._replace(
                 slots=(EMPTY,) * len(state.slots), rollback_slot=len(state.entries)
             )
 
     def _build_entries(self, state: State) -> Iterator[State]:
+        if state.is_closed:
+            return
         in_flight_count = len(state.entries) - len(state.acknowledged_slots)
         if len(state.entries) < self.scenario.entry_count and in_flight_count < MAX_IN_FLIGHT_COUNT:
             for root, member in enumerate(state.members):
@@ -178,6 +184,7 @@ class Model:
             is_checked = state.rollback_slot is None or slot < state.rollback_slot
             if (
                 ENTRY in state.slot_histories[slot]
+                and not state.is_closed
                 and (is_next or self.dropped_rule is Rule.ACKNOWLEDGE_ONLY_A_PREFIX)
                 and (
                     is_checked or self.dropped_rule is Rule.CHECK_THE_ROLLBACK_MARKER_FOR_EACH_ENTRY
@@ -285,7 +292,9 @@ class Model:
         """Returns whether any server may delete `slot`, after it has asked each root's owner."""
         is_read_as_entry = ENTRY in state.slot_histories[slot]
         if not self.scenario.has_sweep or not (
-            is_read_as_entry or self.dropped_rule is Rule.NEVER_DELETE_A_FENCE
+            is_read_as_entry
+            or state.is_closed
+            or self.dropped_rule is Rule.DELETE_A_FENCE_ONLY_AFTER_THE_CLOSE
         ):
             return False
         if self.dropped_rule is Rule.SWEEP_BY_CONFIRMED_POSITIONS:
@@ -313,7 +322,7 @@ RULES_BY_SCENARIO = {
         Rule.ACKNOWLEDGE_ONLY_A_PREFIX,
         Rule.FIND_THE_END_BY_A_FENCE,
         Rule.RECOVER_BY_CAS_ON_THE_VERSION_READ,
-        Rule.NEVER_DELETE_A_FENCE,
+        Rule.DELETE_A_FENCE_ONLY_AFTER_THE_CLOSE,
     ],
     MOVES: [
         Rule.LOG_ONLY_AFTER_THE_ATTACH_IS_PROVED,

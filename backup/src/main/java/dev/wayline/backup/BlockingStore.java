@@ -10,6 +10,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.wayline.core.commitlog.StoredEntry;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
@@ -94,7 +95,7 @@ final class BlockingStore {
 
   /**
    * Returns some version of an object, or null for a 404, which may be stale. It is intact, unless
-   * it is a root whose inline values are damaged in the store.
+   * it is a root whose inline values, or a log entry whose deltas, are damaged in the store.
    */
   @Nullable Found findObject(String name) {
     return findObject(name, HashMultiset.create());
@@ -124,7 +125,7 @@ final class BlockingStore {
         }
       } catch (CorruptObjectException e) {
         Found damaged = (Found) result;
-        if (RootCodec.salvageRoot(damaged.body()) == null) {
+        if (!isSalvageable(damaged.body())) {
           retries.recordDamage(e);
         } else if (damagedChecksums.add(Digests.computeCrc32c(damaged.body()), 1) + 1
             >= MIN_SALVAGED_READ_COUNT) {
@@ -135,6 +136,14 @@ final class BlockingStore {
         return null;
       }
       retries.awaitRetry(result);
+    }
+  }
+
+  private static boolean isSalvageable(ByteString body) {
+    try {
+      return !StoredEntry.decodeEntry(body).isIntact();
+    } catch (CorruptObjectException e) {
+      return RootCodec.salvageRoot(body) != null;
     }
   }
 

@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.node.ObjectInspector;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.ObjectStore.Found;
-import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Payload;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.RootCodec;
 import dev.wayline.transport.FutureStore;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,17 +37,20 @@ public final class ReferenceCheck {
           .toList();
 
   private final BlockingStore store;
+  private final int shardCount;
   private final CatalogRepair catalogRepair;
   private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
+  private final Set<String> truncatedRootNames = new ConcurrentSkipListSet<>();
   private final Set<String> skippedNames = new ConcurrentSkipListSet<>();
 
   public ReferenceCheck(FutureStore store, Format format) {
     this.store = new BlockingStore(store);
+    this.shardCount = format.getShardCount();
     this.catalogRepair = new CatalogRepair(this.store, format);
   }
 
   /**
-   * Changes no root but the catalog: see {@link CatalogRepair}.
+   * Changes only the catalog (see {@link CatalogRepair}), and the shards that name a commit log.
    *
    * @throws BackupException with the names of the roots that have lost segments or request records
    */
@@ -61,6 +66,9 @@ public final class ReferenceCheck {
   public boolean tryCheckRoots() {
     try {
       if (!store.canListObjects(ROOT_PREFIXES.getFirst())) {
+        // A hole in a log would raise the alarm again.
+        IntStream.range(0, shardCount)
+            .forEach(index -> checkRoot(ObjectNames.getRootName(RootId.forShard(index))));
         return false;
       }
       awaitListings();
@@ -78,6 +86,11 @@ public final class ReferenceCheck {
     return List.copyOf(skippedNames);
   }
 
+  /** Returns the shards that may have lost commits with a damaged or lost entry of their log. */
+  public List<String> listTruncatedRootNames() {
+    return List.copyOf(truncatedRootNames);
+  }
+
   private void awaitListings() {
     String markerName = "marker-" + UUID.randomUUID();
     Parallel.runAll(
@@ -89,7 +102,9 @@ public final class ReferenceCheck {
         ROOT_PREFIXES,
         CONCURRENCY,
         prefix ->
-            store.listObjects(prefix, page -> Parallel.runAll(page, CONCURRENCY, this::checkRoot)));
+            store.listObjects(
+                prefix,
+                page -> Parallel.runAll(page, CONCURRENCY, object -> checkRoot(object.name()))));
     if (unusableRootNames.isEmpty()) {
       try {
         catalogRepair.repairCatalog();
@@ -115,8 +130,7 @@ public final class ReferenceCheck {
     store.deleteObjects(List.of(name));
   }
 
-  private void checkRoot(ListedObject object) {
-    String name = object.name();
+  private void checkRoot(String name) {
     if (ObjectNames.parseRootName(name) == null) {
       return;
     }
@@ -126,9 +140,7 @@ public final class ReferenceCheck {
       StoredRoot stored =
           StoredRoot.decodeRoot(
               BackupPart.Root.newBuilder().setName(name).setBody(body).build(), store);
-      StoredRoot root =
-          new StoredRoot(
-              stored.id(), StoredLog.replayLog(store, stored.id(), stored.version()), store);
+      StoredRoot root = stored.version().hasLogPosition() ? leaveLog(name, stored) : stored;
       List<String> structureNames =
           ObjectInspector.listStructure(root.version()).stream()
               .filter(Payload::hasObject)
@@ -153,6 +165,15 @@ public final class ReferenceCheck {
     } catch (BackupException e) {
       handleFailure(name, e);
     }
+  }
+
+  /** Stores what the log has of {@code checkpoint}, so that no server meets its lost entries. */
+  private StoredRoot leaveLog(String name, StoredRoot checkpoint) {
+    RootVersion version =
+        StoredLog.replayLog(
+            store, checkpoint.id(), checkpoint.version(), _ -> truncatedRootNames.add(name));
+    var _ = store.replaceObject(name, _ -> RootCodec.encodeRoot(version.toBuilder()));
+    return new StoredRoot(checkpoint.id(), version, store);
   }
 
   private boolean markIfLost(String name) {

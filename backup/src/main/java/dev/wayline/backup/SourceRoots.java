@@ -62,7 +62,13 @@ final class SourceRoots {
     }
     if (version.hasLogPosition()) {
       version =
-          StoredLog.replayLog(store, requireNonNull(ObjectNames.parseRootName(name)), version);
+          StoredLog.replayLog(
+              store,
+              requireNonNull(ObjectNames.parseRootName(name)),
+              version,
+              loss -> {
+                throw loss;
+              });
       body = RootCodec.encodeRoot(version.toBuilder());
     }
     long elapsedMillis =

@@ -91,6 +91,10 @@ public final class RecoverCommand extends BucketCommand {
         errorOutput.println(
             "wayline: the check for lost objects skipped " + name + ", because requests fail");
       }
+      for (String name : check.listTruncatedRootNames()) {
+        errorOutput.println(
+            "wayline: " + name + " may have lost its last commits with an entry of its commit log");
+      }
       KeyIndexReset.resetIndex(
           futureStore,
           closedFormat,

@@ -4,16 +4,17 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.StoreGuard;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
-import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.LogPosition;
-import dev.wayline.core.proto.RootDelta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,6 @@ public final class CommitLog {
   /** An entry takes no further delta beyond this size, and none starts while this is in flight. */
   private static final int MAX_IN_FLIGHT_BYTES = 32 << 20;
 
-  /** The entries that a load replays, if they are small. */
-  private static final int MAX_TAIL_COUNT = 128;
-
   /** Checkpoints that fall this many times behind close the log, which bounds a replay. */
   private static final int MAX_TAIL_FACTOR = 4;
 
@@ -36,7 +34,11 @@ public final class CommitLog {
 
   private static final int TIMEOUT_INTERVAL_COUNT = 8;
 
+  /** At most twice as many entries lie between two writes of the rollback marker. */
+  private static final int MARKER_INTERVAL_COUNT = LogReplay.MAX_HOLE_COUNT / 4;
+
   private final Storage storage;
+  private final ServerLogs serverLogs;
   private final Loop loop;
   private final LongSupplier intervalMillis;
   private final long id;
@@ -57,15 +59,19 @@ public final class CommitLog {
   private long totalBytes;
   private long inFlightBytes;
   private long nextStartMillis;
+  private long markerRequestMillis;
   private double dueCheckpointCount;
   private @Nullable Cancellable entryTimer;
   private boolean isEntryScheduled;
   private boolean isClosed;
 
+  /** The encoded changes that lead to the version {@code sequence} of a shard. */
+  public record Delta(int shardIndex, long sequence, ByteString body) {}
+
   /** A root that commits through the log. */
   public interface Member {
     /** Builds the root's next version, or returns null if the root has left {@code log}. */
-    @Nullable RootDelta buildDelta(CommitLog log);
+    @Nullable Delta buildDelta(CommitLog log);
 
     /** The log has the root's version {@code sequence}, and no fence precedes it. */
     void onAcknowledged(CommitLog log, long sequence);
@@ -112,20 +118,14 @@ public final class CommitLog {
   }
 
   /** {@code intervalMillis} is the least time between the starts of two entries. */
-  CommitLog(Storage storage, LongSupplier intervalMillis) {
+  CommitLog(Storage storage, ServerLogs serverLogs, LongSupplier intervalMillis) {
+    this.serverLogs = serverLogs;
     this.storage = storage;
     this.loop = storage.loop();
     this.intervalMillis = intervalMillis;
-    this.id = loop.getRandom().nextLong();
-    this.maxTailBytes = computeMaxTailBytes(storage.config());
-    this.entryOverheadBytes = maxTailBytes / MAX_TAIL_COUNT;
-  }
-
-  /** The rows of the tail stay in memory until their roots' flushes. */
-  static long computeMaxTailBytes(NodeConfig config) {
-    long flushBytes = config.rootFlushBytes();
-    return Math.clamp(
-        config.limits().stateBytes() / 32, 16 * flushBytes, MAX_TAIL_COUNT * flushBytes);
+    this.id = serverLogs.allocateId();
+    this.maxTailBytes = LogReplay.computeMaxTailBytes(storage.config());
+    this.entryOverheadBytes = maxTailBytes / LogReplay.MAX_TAIL_COUNT;
   }
 
   public boolean isClosed() {
@@ -168,6 +168,7 @@ public final class CommitLog {
       return;
     }
     isClosed = true;
+    serverLogs.recordClose(id);
     storage.counters().incrementCounter(Counter.CLOSED_LOGS);
     for (PendingEntry entry : pendingEntries) {
       entry.writer.cancel();
@@ -200,23 +201,23 @@ public final class CommitLog {
     // A checkpoint that is built with a delta names the position after this entry.
     long index = nextIndex++;
     PendingEntry entry = new PendingEntry();
-    List<RootDelta> deltas = new ArrayList<>();
+    Map<Integer, ByteString> deltas = new LinkedHashMap<>();
     // A member that asks again meanwhile waits for the next entry.
     for (int count = waitingMembers.size();
         count > 0 && !isClosed && entry.byteCount < MAX_IN_FLIGHT_BYTES;
         count--) {
       Member member = waitingMembers.removeFirst();
-      RootDelta delta = member.buildDelta(this);
+      Delta delta = member.buildDelta(this);
       if (delta != null) {
-        deltas.add(delta);
-        entry.versions.add(new LoggedVersion(member, delta.getVersion().getSequence()));
-        entry.byteCount += delta.getSerializedSize();
+        deltas.put(delta.shardIndex, delta.body);
+        entry.versions.add(new LoggedVersion(member, delta.sequence));
+        entry.byteCount += delta.body.size();
       }
     }
     if (deltas.isEmpty()) {
       nextIndex = index;
     } else if (!isClosed) {
-      writeEntry(index, entry, LogCodec.encodeEntry(deltas));
+      writeEntry(index, entry, StoredEntry.encodeEntry(deltas, acknowledgedCount));
       requestCheckpoints(entry.byteCount + entryOverheadBytes);
     }
     isEntryScheduled = false;
@@ -229,18 +230,27 @@ public final class CommitLog {
     nextStartMillis = Math.max(nextStartMillis, loop.getMonotonicMillis()) + entryIntervalMillis;
     pendingEntries.add(entry);
     inFlightBytes += entry.byteCount;
+    String name = ObjectNames.getLogEntryName(id, index);
+    if (index % MARKER_INTERVAL_COUNT == 0) {
+      requestMarkerWrite(name);
+    }
     EntryWriter writer =
-        new EntryWriter(
-            storage.store(),
-            ObjectNames.getLogEntryName(id, index),
-            body,
-            isStored -> handleResult(entry, isStored));
+        new EntryWriter(storage.store(), name, body, isStored -> handleResult(entry, isStored));
     entry.writer = writer;
     // The log's prefix or endpoint may be failing, while those of its roots work.
     entry.timeout =
         loop.schedule(
             ENTRY_TIMEOUT_MILLIS + TIMEOUT_INTERVAL_COUNT * entryIntervalMillis, this::close);
     writer.start();
+  }
+
+  /** A rollback that undoes no write of the marker leaves a hole, which a replay must find. */
+  private void requestMarkerWrite(String entryName) {
+    StoreGuard.Barrier barrier = storage.store().getGuard().findBarrier(entryName);
+    if (barrier != null) {
+      barrier.requestWriteCheckSince(markerRequestMillis);
+    }
+    markerRequestMillis = loop.getMonotonicMillis();
   }
 
   private void handleResult(PendingEntry entry, boolean isStored) {

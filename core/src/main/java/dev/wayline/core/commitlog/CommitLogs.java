@@ -1,24 +1,16 @@
 package dev.wayline.core.commitlog;
 
-import dev.wayline.api.v1.Failure;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.Loop;
-import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.RootRef;
-import dev.wayline.core.proto.RootVersion;
-import dev.wayline.core.table.RootReplay;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's logs: the one that it writes while its shards are busy, and those that it replays. */
+/** Keeps a log open while one loop's shards are busy. */
 public final class CommitLogs {
   private static final long PERIOD_MILLIS = 1000;
 
@@ -31,15 +23,12 @@ public final class CommitLogs {
   /** A single shard gains from the pipeline too, once it is being written most of the time. */
   private static final double BUSY_SHARD_FRACTION = 0.8;
 
-  /** The loads of one failover start within about this time, and share a reader. */
-  private static final long READER_CHECK_MILLIS = 250;
-
   private static final double LATENCY_WEIGHT = 1 / 64.0;
 
   private final Storage storage;
+  private final ServerLogs serverLogs;
   private final Loop loop;
   private final LongSupplier minIntervalMillis;
-  private final Map<Long, LogReader> readersByLogId = new HashMap<>();
   private final BitSet committedShards = new BitSet();
   private @Nullable CommitLog log;
   private long nextOpenMillis;
@@ -48,7 +37,8 @@ public final class CommitLogs {
   private double latencyMillis;
 
   /** {@code minIntervalMillis} is the least time between two commits that the CPU time allows. */
-  public CommitLogs(Storage storage, LongSupplier minIntervalMillis) {
+  public CommitLogs(Storage storage, ServerLogs serverLogs, LongSupplier minIntervalMillis) {
+    this.serverLogs = serverLogs;
     this.storage = storage;
     this.loop = storage.loop();
     this.minIntervalMillis = minIntervalMillis;
@@ -62,7 +52,6 @@ public final class CommitLogs {
   /** Counts a confirmed commit, by CAS or through the log. */
   public void recordCommit(RootId root, long durationMillis) {
     if (root.kind() != RootRef.Kind.SHARD
-        || storage.config().commitLogMode() == CommitLogMode.NEVER
         || !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
       return;
     }
@@ -79,45 +68,8 @@ public final class CommitLogs {
             : latencyMillis + LATENCY_WEIGHT * (sampleMillis - latencyMillis);
   }
 
-  /**
-   * Fences the log that {@code checkpoint} names, and reports the version at its end. Like the
-   * checkpoint, that may be stale until a CAS on the checkpoint has succeeded.
-   */
-  public Cancellable replayLog(
-      RootId root,
-      RootVersion checkpoint,
-      Consumer<RootVersion> onVersion,
-      Consumer<Failure> onFailure,
-      Runnable onFailedRequest) {
-    LogPosition position = checkpoint.getLogPosition();
-    LogReader reader = readersByLogId.get(position.getLogId());
-    if (reader == null) {
-      reader = new LogReader(storage, position.getLogId());
-      readersByLogId.put(position.getLogId(), reader);
-      dropWhenIdle(position.getLogId(), reader);
-    }
-    return reader.readTail(
-        position.getIndex(),
-        entries -> {
-          RootReplay replay = new RootReplay(root, checkpoint);
-          entries.forEach(replay::applyEntry);
-          onVersion.accept(replay.buildVersion());
-        },
-        onFailure,
-        onFailedRequest);
-  }
-
-  private void dropWhenIdle(long logId, LogReader reader) {
-    loop.schedule(
-        READER_CHECK_MILLIS,
-        () -> {
-          if (reader.isIdle()) {
-            reader.releaseMemory();
-            readersByLogId.remove(logId);
-          } else {
-            dropWhenIdle(logId, reader);
-          }
-        });
+  public ServerLogs getServerLogs() {
+    return serverLogs;
   }
 
   private void startPeriod() {
@@ -137,7 +89,7 @@ public final class CommitLogs {
       log = null;
     }
     if (needsLog && log == null && loop.getMonotonicMillis() >= nextOpenMillis) {
-      log = new CommitLog(storage, this::computeIntervalMillis);
+      log = new CommitLog(storage, serverLogs, this::computeIntervalMillis);
     }
     if (log != null) {
       startPeriod();

@@ -3,11 +3,13 @@ package dev.wayline.core.commitlog;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
+import dev.wayline.core.commitlog.LogReplay.Damaged;
+import dev.wayline.core.commitlog.LogReplay.Hole;
+import dev.wayline.core.commitlog.LogReplay.Replayed;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;
@@ -16,19 +18,15 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
-import dev.wayline.core.proto.LogEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fences one log and reads its tail, once for all the roots that a loop loads from it. A 404 proves
- * nothing, so it only decides where a fence is tried.
+ * Fences one log and reads its tail, once for all the roots that a server loads from it. A 404
+ * proves nothing, so it only decides where a fence is tried.
  */
 final class LogReader {
   /** The slots that are read ahead of the last one that is known to exist. */
@@ -48,18 +46,37 @@ final class LogReader {
 
   private static final long POOL_RETRY_MILLIS = 10;
 
+  /** The reads in flight until the size of an entry is known. */
+  private static final int INITIAL_READ_COUNT = 16;
+
+  /** Damaged values are dropped, so damage in transit must be ruled out first. */
+  private static final int MIN_DAMAGED_READ_COUNT = 8;
+
   private final Storage storage;
   private final long logId;
-  private final MemoryPool pool;
   private final MemoryPool.Reservation memory;
+
+  /** The part of the reservation that is for the reads in flight. */
+  private final long windowBytes;
+
   private final Map<Long, Slot> slots = new HashMap<>();
-  private final Set<Replay> replays = new LinkedHashSet<>();
+  private final List<LogReplay> replays = new ArrayList<>();
+  private long acknowledgedCount;
+  private long cachedBytes;
+  private long readEntryCount;
+  private long readEntryBytes;
+  private int readCount;
+  private boolean isAdmitted;
+
+  /** The tail does not fit, so the entries are applied in order and then dropped. */
+  private boolean isStreaming;
 
   /** What is known of one index. */
   private static final class Slot {
-    @Nullable LogEntry content;
+    @Nullable StoredEntry content;
     @Nullable Failure damage;
     int missCount;
+    int damagedReadCount;
     boolean isReading;
     boolean isFencing;
 
@@ -71,65 +88,45 @@ final class LogReader {
     }
 
     boolean isFence() {
-      return content != null && LogCodec.isFence(content);
-    }
-  }
-
-  private static final class Replay {
-    final List<LogEntry> entries = new ArrayList<>();
-    final Consumer<List<LogEntry>> onEntries;
-    final Consumer<Failure> onFailure;
-    final Runnable onFailedRequest;
-    long nextIndex;
-
-    Replay(
-        long nextIndex,
-        Consumer<List<LogEntry>> onEntries,
-        Consumer<Failure> onFailure,
-        Runnable onFailedRequest) {
-      this.nextIndex = nextIndex;
-      this.onEntries = onEntries;
-      this.onFailure = onFailure;
-      this.onFailedRequest = onFailedRequest;
+      return content != null && content.isFence();
     }
   }
 
   LogReader(Storage storage, long logId) {
     this.storage = storage;
     this.logId = logId;
-    this.pool = storage.stateMemory().getLoadLimit().getReadPool();
+    MemoryPool pool = storage.stateMemory().getLoadLimit().getReadPool();
     this.memory = pool.openReservation();
+    this.windowBytes =
+        Math.min(LogReplay.computeMaxTailBytes(storage.config()), pool.getCapacityBytes() / 4) / 2;
   }
 
-  /** Reports the entries from {@code firstIndex} up to a fence, in a later task. */
-  Cancellable readTail(
-      long firstIndex,
-      Consumer<List<LogEntry>> onEntries,
-      Consumer<Failure> onFailure,
-      Runnable onFailedRequest) {
-    Replay replay = new Replay(firstIndex, onEntries, onFailure, onFailedRequest);
+  void addReplay(LogReplay replay) {
     replays.add(replay);
-    storage.loop().execute(this::reserveMemory);
-    return () -> replays.remove(replay);
+    reserveMemory();
   }
 
-  boolean isIdle() {
+  /** Ends the use of this reader, unless it has a replay. */
+  boolean tryClose() {
+    if (!isIdle()) {
+      return false;
+    }
+    memory.releaseAll();
+    return true;
+  }
+
+  private boolean isIdle() {
+    replays.removeIf(LogReplay::isCancelled);
     return replays.isEmpty();
   }
 
-  /** Ends the use of this reader, which must be idle. */
-  void releaseMemory() {
-    memory.releaseAll();
-  }
-
-  /** The tail's size is unknown, so this reserves that of one of this server's own logs. */
+  /** The tail's size is unknown, so the reservation grows as its entries arrive. */
   private void reserveMemory() {
     if (isIdle()) {
       return;
     }
-    long byteCount =
-        Math.min(CommitLog.computeMaxTailBytes(storage.config()), pool.getCapacityBytes() / 4);
-    if (memory.tryGrowTo(byteCount, MAX_POOL_FRACTION)) {
+    if (memory.tryGrowTo(2 * windowBytes, MAX_POOL_FRACTION)) {
+      isAdmitted = true;
       advanceReplays();
     } else {
       storage.loop().schedule(POOL_RETRY_MILLIS, this::reserveMemory);
@@ -141,34 +138,83 @@ final class LogReader {
   }
 
   private void advanceReplays() {
-    for (Replay replay : List.copyOf(replays)) {
-      if (replays.contains(replay)) {
-        advanceReplay(replay);
+    if (isIdle() || !isAdmitted) {
+      return;
+    }
+    replays.removeIf(this::tryFinishReplay);
+    long firstIndex = replays.stream().mapToLong(replay -> replay.nextIndex).min().orElse(-1);
+    if (isStreaming) {
+      dropEntriesBefore(firstIndex);
+    }
+    for (LogReplay replay : replays) {
+      if (!isStreaming || replay.nextIndex == firstIndex) {
+        startRequests(replay.nextIndex);
       }
     }
   }
 
-  private void advanceReplay(Replay replay) {
+  private boolean tryFinishReplay(LogReplay replay) {
     Slot slot = getSlot(replay.nextIndex);
-    while (slot.content != null && !slot.isFence()) {
-      replay.entries.add(slot.content);
-      slot = getSlot(++replay.nextIndex);
+    try {
+      for (; slot.content != null && !slot.isFence(); slot = getSlot(++replay.nextIndex)) {
+        slot.content.applyTo(replay.root);
+      }
+    } catch (CorruptObjectException e) {
+      String name = ObjectNames.getLogEntryName(logId, replay.nextIndex);
+      replay.reportResult(new Damaged(storage.store().reportCorruption(name, e.getMessage())));
+      return true;
     }
     if (slot.damage != null) {
-      replays.remove(replay);
-      replay.onFailure.accept(slot.damage);
-    } else if (slot.isFence()) {
-      replays.remove(replay);
-      replay.onEntries.accept(replay.entries);
+      replay.reportResult(new Damaged(slot.damage));
+    } else if (slot.isFence() && replay.nextIndex < acknowledgedCount) {
+      replay.reportResult(new Hole());
+    } else if (slot.isFence() && tryReadBeyondFence(replay.nextIndex)) {
+      replay.reportResult(new Replayed(replay.root.buildVersion()));
     } else {
-      startRequests(replay.nextIndex);
+      return false;
     }
+    return true;
   }
 
-  /** Works on the slots from {@code firstIndex}, which is unknown, to the probable end. */
+  /** Returns whether each slot that could show {@code fenceIndex} to be a hole has been read. */
+  private boolean tryReadBeyondFence(long fenceIndex) {
+    boolean isRead = true;
+    for (long index = fenceIndex + 1; index <= fenceIndex + LogReplay.MAX_HOLE_COUNT; index++) {
+      Slot slot = getSlot(index);
+      if (!slot.isKnown() && slot.missCount == 0) {
+        isRead = false;
+        startRead(index, slot);
+      }
+    }
+    return isRead;
+  }
+
+  private void dropEntriesBefore(long endIndex) {
+    slots.forEach(
+        (index, slot) -> {
+          if (index < endIndex && slot.content != null && !slot.isFence()) {
+            cachedBytes -= slot.content.countDeltaBytes();
+            slot.content = null;
+            slot.missCount = 0;
+            slot.isOccupied = false;
+          }
+        });
+  }
+
+  /** Returns how many entries of the mean size fit in {@link #windowBytes}. */
+  private long computeMaxReadCount() {
+    return readEntryCount == 0
+        ? INITIAL_READ_COUNT
+        : Math.max(END_MISS_COUNT, windowBytes * readEntryCount / readEntryBytes);
+  }
+
+  /** Works on the slots from {@code firstIndex} to the probable end. */
   private void startRequests(long firstIndex) {
+    long limitIndex = isStreaming ? firstIndex + computeMaxReadCount() : Long.MAX_VALUE;
     long endIndex = firstIndex;
-    for (long index = firstIndex; index < endIndex + READ_AHEAD_COUNT; index++) {
+    for (long index = firstIndex;
+        index < Math.min(endIndex + READ_AHEAD_COUNT, limitIndex);
+        index++) {
       Slot slot = getSlot(index);
       if (slot.isFence()) {
         break;
@@ -178,7 +224,9 @@ final class LogReader {
         startRead(index, slot);
       }
     }
-    for (long index = firstIndex; index < endIndex + END_MISS_COUNT; index++) {
+    for (long index = firstIndex;
+        index < Math.min(endIndex + END_MISS_COUNT, limitIndex);
+        index++) {
       Slot slot = getSlot(index);
       if (slot.isFence()) {
         break;
@@ -200,10 +248,11 @@ final class LogReader {
   }
 
   private void startRead(long index, Slot slot) {
-    if (slot.isKnown() || slot.isReading) {
+    if (slot.isKnown() || slot.isReading || readCount >= computeMaxReadCount()) {
       return;
     }
     slot.isReading = true;
+    readCount++;
     String name = ObjectNames.getLogEntryName(logId, index);
     storage
         .store()
@@ -213,24 +262,54 @@ final class LogReader {
             (result, _) -> {
               if (result instanceof Failed) {
                 reportFailedRequest();
-                slot.isReading = !isIdle();
-                return isIdle();
               }
-              handleRead(name, slot, result);
-              advanceReplays();
-              return true;
+              boolean isFinished = isIdle() || tryHandleRead(name, slot, result);
+              if (isFinished) {
+                readCount--;
+                slot.isReading = false;
+                delayRepeatedRead(slot);
+                advanceReplays();
+              }
+              return isFinished;
             });
   }
 
-  private void handleRead(String name, Slot slot, GetResult result) {
-    slot.isReading = false;
-    if (result instanceof Found found) {
-      try {
-        slot.content = slot.isKnown() ? slot.content : LogCodec.decodeEntry(found.body());
-      } catch (CorruptObjectException e) {
-        slot.damage = storage.store().reportCorruption(name, e.getMessage());
+  /** Returns false if the read must be repeated. */
+  private boolean tryHandleRead(String name, Slot slot, GetResult result) {
+    if (!(result instanceof Found found)) {
+      slot.missCount += result instanceof Failed ? 0 : 1;
+      return !(result instanceof Failed);
+    }
+    try {
+      StoredEntry entry = StoredEntry.decodeEntry(found.body());
+      if (!entry.isIntact()) {
+        if (++slot.damagedReadCount < MIN_DAMAGED_READ_COUNT) {
+          return false;
+        }
+        var _ = storage.store().reportCorruption(name, "its checksum does not match");
       }
-    } else if (++slot.missCount > HOLE_MISS_COUNT) {
+      if (!slot.isKnown()) {
+        cacheEntry(slot, entry);
+      }
+    } catch (CorruptObjectException e) {
+      slot.damage = storage.store().reportCorruption(name, e.getMessage());
+    }
+    return true;
+  }
+
+  private void cacheEntry(Slot slot, StoredEntry entry) {
+    slot.content = entry;
+    if (!entry.isFence()) {
+      acknowledgedCount = Math.max(acknowledgedCount, entry.acknowledgedCount());
+      readEntryCount++;
+      readEntryBytes += entry.countDeltaBytes();
+      cachedBytes += entry.countDeltaBytes();
+      isStreaming = isStreaming || !memory.tryGrowTo(cachedBytes + windowBytes, MAX_POOL_FRACTION);
+    }
+  }
+
+  private void delayRepeatedRead(Slot slot) {
+    if (!slot.isKnown() && slot.missCount > HOLE_MISS_COUNT) {
       slot.isReading = true;
       Backoff.scheduleRetry(
           storage.loop(),
@@ -253,7 +332,7 @@ final class LogReader {
         .store()
         .putObject(
             ObjectNames.getLogEntryName(logId, index),
-            LogCodec.FENCE,
+            StoredEntry.FENCE_BODY,
             new IfAbsent(),
             Priority.RENEWAL,
             (result, _) -> {
@@ -271,7 +350,7 @@ final class LogReader {
     slot.isFencing = false;
     if (result instanceof Written) {
       storage.counters().incrementCounter(Counter.LOG_FENCES);
-      slot.content = slot.isKnown() ? slot.content : LogEntry.getDefaultInstance();
+      slot.content = slot.isKnown() ? slot.content : StoredEntry.FENCE;
     } else if (result instanceof PreconditionFailed && !slot.isFence()) {
       slot.isOccupied = true;
       fenceAheadOfWriter();
@@ -297,6 +376,6 @@ final class LogReader {
   }
 
   private void reportFailedRequest() {
-    replays.forEach(replay -> replay.onFailedRequest.run());
+    replays.forEach(LogReplay::reportFailedRequest);
   }
 }

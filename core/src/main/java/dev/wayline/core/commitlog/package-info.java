@@ -12,7 +12,8 @@
  *       does not.
  *   <li>A load finds the end by a fence, never by a 404. It counts only after a CAS on the version
  *       from which it started.
- *   <li>An entry is deleted once no root's proved or sent version needs it. A fence never is.
+ *   <li>An entry is deleted once no root's proved or sent version needs it. A fence is deleted only
+ *       by the log's writer, after it has closed the log.
  * </ul>
  *
  * <p>Any trouble closes the log, and its roots continue by CAS. See

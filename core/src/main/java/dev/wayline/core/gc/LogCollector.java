@@ -2,7 +2,8 @@ package dev.wayline.core.gc;
 
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.async.Priority;
-import dev.wayline.core.commitlog.LogCodec;
+import dev.wayline.core.commitlog.ServerLogs;
+import dev.wayline.core.commitlog.StoredEntry;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
@@ -19,17 +20,20 @@ import java.util.stream.IntStream;
 
 /**
  * Deletes the listed entries that no shard needs, which their writer left when it lost its roots. A
- * read first proves that an object is no fence, and that any later checkpoint is beyond it.
+ * read first proves that an object is no fence, and that any later checkpoint is beyond it. Fences
+ * stop only their log's writer, so that deletes them too once it has closed the log.
  */
 final class LogCollector {
   private static final int CONCURRENCY = 16;
 
   private final Storage storage;
+  private final ServerLogs logs;
   private final CommandSender sender;
   private final int shardCount;
   private final List<LogPosition> entries = new ArrayList<>();
 
-  LogCollector(Storage storage, CommandSender sender, int shardCount) {
+  LogCollector(Storage storage, ServerLogs logs, CommandSender sender, int shardCount) {
+    this.logs = logs;
     this.shardCount = shardCount;
     this.storage = storage;
     this.sender = sender;
@@ -55,7 +59,12 @@ final class LogCollector {
 
   private void readEntry(ListedObject object, Runnable onDone) {
     LogPosition position = ObjectNames.parseLogEntryName(object.name());
-    if (position == null || object.size() == LogCodec.FENCE.size()) {
+    if (position != null && logs.hasClosed(position.getLogId())) {
+      entries.add(position);
+      onDone.run();
+      return;
+    }
+    if (position == null || object.size() == StoredEntry.FENCE_BODY.size()) {
       onDone.run();
       return;
     }
@@ -75,7 +84,7 @@ final class LogCollector {
 
   private static boolean isEntry(GetResult result) {
     try {
-      return result instanceof Found found && !LogCodec.isFence(LogCodec.decodeEntry(found.body()));
+      return result instanceof Found found && !StoredEntry.decodeEntry(found.body()).isFence();
     } catch (CorruptObjectException e) {
       return false; // It may be a fence.
     }

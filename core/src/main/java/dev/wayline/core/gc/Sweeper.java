@@ -2,11 +2,11 @@ package dev.wayline.core.gc;
 
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
-import dev.wayline.core.port.CommitLogMode;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.proto.Command;
@@ -28,11 +28,13 @@ public final class Sweeper {
   private static final int MAX_LIST_ATTEMPT_COUNT = 3;
 
   private final Storage storage;
+  private final ServerLogs logs;
   private final Router router;
   private final int shardCount;
   private final long intervalMillis;
 
-  public Sweeper(Storage storage, Format format, Router router) {
+  public Sweeper(Storage storage, ServerLogs logs, Format format, Router router) {
+    this.logs = logs;
     this.shardCount = format.getShardCount();
     this.storage = storage;
     this.router = router;
@@ -49,37 +51,37 @@ public final class Sweeper {
   }
 
   private void sweepPrefix(int prefixIndex, Runnable onDone) {
+    Owner owner = router.getView().placement().findOwner(prefixIndex);
+    boolean isOwner = owner != null && owner.address().equals(storage.config().address());
+    // Only a log's writer may delete its fences, so every server lists its own logs.
+    String logPrefix =
+        isOwner
+            ? ObjectNames.getLogPrefix(prefixIndex)
+            : ObjectNames.getLogPrefix(prefixIndex, logs.getFirstId());
     Runnable sweepLogs =
-        () ->
-            sweepPage(
-                prefixIndex,
-                ObjectNames.getLogPrefix(prefixIndex),
-                null,
-                (objects, next) ->
-                    new LogCollector(storage, router, shardCount).collectEntries(objects, next),
-                onDone);
-    boolean hasLogs = shardCount > 0 && storage.config().commitLogMode() != CommitLogMode.NEVER;
-    sweepPage(
-        prefixIndex,
-        ObjectNames.getDataPrefix(prefixIndex),
-        null,
-        (objects, next) ->
-            Pipeline.runSteps(
-                groupByRoot(objects).entrySet(), CONCURRENCY, this::collectOrphans, next),
-        hasLogs ? sweepLogs : onDone);
+        shardCount > 0 && (isOwner || logs.hasOpenedLog())
+            ? () -> sweepPage(logPrefix, null, this::collectEntries, onDone)
+            : onDone;
+    if (isOwner) {
+      sweepPage(ObjectNames.getDataPrefix(prefixIndex), null, this::collectData, sweepLogs);
+    } else {
+      sweepLogs.run();
+    }
+  }
+
+  private void collectEntries(List<ListedObject> objects, Runnable onDone) {
+    new LogCollector(storage, logs, router, shardCount).collectEntries(objects, onDone);
+  }
+
+  private void collectData(List<ListedObject> objects, Runnable onDone) {
+    Pipeline.runSteps(groupByRoot(objects).entrySet(), CONCURRENCY, this::collectOrphans, onDone);
   }
 
   private void sweepPage(
-      int prefixIndex,
       String prefix,
       @Nullable String pageToken,
       BiConsumer<List<ListedObject>, Runnable> collector,
       Runnable onDone) {
-    Owner owner = router.getView().placement().findOwner(prefixIndex);
-    if (owner == null || !owner.address().equals(storage.config().address())) {
-      onDone.run();
-      return;
-    }
     storage
         .store()
         .listObjects(
@@ -90,8 +92,7 @@ public final class Sweeper {
                 Runnable next =
                     page.nextPageToken() == null
                         ? onDone
-                        : () ->
-                            sweepPage(prefixIndex, prefix, page.nextPageToken(), collector, onDone);
+                        : () -> sweepPage(prefix, page.nextPageToken(), collector, onDone);
                 collector.accept(page.objects().stream().filter(this::isOld).toList(), next);
               } else if (request.getResultCount() < MAX_LIST_ATTEMPT_COUNT) {
                 return false;

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
-import dev.wayline.core.commitlog.LogCodec;
+import dev.wayline.core.commitlog.StoredEntry;
 import dev.wayline.core.migration.stored.Format1Roots;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -23,7 +23,6 @@ import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RollbackMarkerRecord;
 import dev.wayline.core.proto.RollbackMarkerVersion;
-import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.V1Segment;
@@ -34,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -72,7 +72,9 @@ public final class ObjectInspector {
       String header =
           "kind: %s\nformat_version: %d\npayload_bytes: %d\n"
               .formatted(envelope.kind(), envelope.formatVersion(), envelope.payloads().size());
-      return describeMessage(message)
+      return (message instanceof LogEntry
+              ? describeEntry(StoredEntry.decodeEntry(body))
+              : describeMessage(message))
           .lines()
           .map(line -> Ascii.truncate(line, MAX_LINE_LENGTH, "...") + "\n")
           .collect(Collectors.joining("", header, ""));
@@ -154,20 +156,22 @@ public final class ObjectInspector {
   }
 
   private static String describeMessage(Message message) {
-    return switch (message) {
-      case RootVersion version -> describeRoot(version);
-      case LogEntry entry when LogCodec.isFence(entry) -> "is_fence: true";
-      case LogEntry entry ->
-          entry.getDeltasList().stream()
-              .map(delta -> "delta {\n%s}\n".formatted(describeDelta(delta).indent(2)))
-              .collect(Collectors.joining());
-      default -> PRINTER.printToString(message);
-    };
+    return message instanceof RootVersion version
+        ? describeRoot(version)
+        : PRINTER.printToString(message);
   }
 
-  private static String describeDelta(RootDelta delta) {
-    return PRINTER.printToString(delta.toBuilder().clearVersion())
-        + describeRoot(delta.getVersion());
+  private static String describeEntry(StoredEntry entry) throws CorruptObjectException {
+    StringBuilder text =
+        new StringBuilder(
+            entry.isFence()
+                ? "is_fence: true"
+                : "acknowledged_count: " + entry.acknowledgedCount());
+    for (int shardIndex : entry.deltasByShard().keySet()) {
+      String delta = describeRoot(Objects.requireNonNull(entry.findDelta(shardIndex)));
+      text.append("\nshard %d {\n%s}".formatted(shardIndex, delta.indent(2)));
+    }
+    return text.toString();
   }
 
   private static String describeRoot(RootVersion version) {

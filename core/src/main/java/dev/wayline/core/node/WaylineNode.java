@@ -11,6 +11,7 @@ import dev.wayline.core.cluster.membership.ClockRecorder;
 import dev.wayline.core.cluster.membership.Membership;
 import dev.wayline.core.cluster.membership.View;
 import dev.wayline.core.cluster.placement.SlotLoads;
+import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.expiry.Outage;
 import dev.wayline.core.expiry.ServerStalls;
 import dev.wayline.core.frontend.ChunkCache;
@@ -270,12 +271,14 @@ public final class WaylineNode implements Node {
     if (isLeaving || !activator.tryAdoptLevel(format)) {
       return;
     }
+    ServerLogs serverLogs = new ServerLogs(storages.subList(0, controlIndex));
     SlotLoads slotLoads = new SlotLoads(format);
     for (int index = 0; index < controlIndex; index++) {
       Loop loop = resources.get(index).loop();
       routers.add(
           new Router(
               storages.get(index),
+              serverLogs,
               format,
               resources.get(index).peers(),
               routers,
@@ -347,7 +350,9 @@ public final class WaylineNode implements Node {
     routers
         .getFirst()
         .getLoop()
-        .execute(new Sweeper(storages.getFirst(), format, routers.getFirst())::scheduleSweep);
+        .execute(
+            new Sweeper(storages.getFirst(), serverLogs, format, routers.getFirst())
+                ::scheduleSweep);
   }
 
   /** While views differed, another server may have written what this one's calls wait for. */

@@ -79,6 +79,11 @@ public final class ObjectNames {
     return getPrefix(hash) + "log/";
   }
 
+  /** As {@link #getLogPrefix(long)}, for the logs with the upper 32 bits of {@code logId}. */
+  public static String getLogPrefix(long hash, long logId) {
+    return getLogPrefix(hash) + HexFormat.of().toHexDigits(logId >>> Integer.SIZE, 8);
+  }
+
   /** Returns null when {@code name} is not the name of a log's entry or fence. */
   public static @Nullable LogPosition parseLogEntryName(String name) {
     Matcher matcher = LOG_ENTRY_NAME.matcher(name);

@@ -66,6 +66,9 @@ public interface StoreGuard {
     /** Returns the number of a check that starts after this call. */
     long requestCheck();
 
+    /** Starts a check that writes, unless one has started after {@code startMillis}. */
+    void requestWriteCheckSince(long startMillis);
+
     boolean hasVerdict(long checkNumber);
 
     /** Runs {@code task} on {@code loop} once {@link #hasVerdict} is true. */

@@ -1,8 +1,7 @@
 package dev.wayline.core.port;
 
-/** When a server writes the commits of shards to a log. Every server reads logs. */
+/** When a server writes the commits of shards to a log. */
 public enum CommitLogMode {
-  NEVER,
   /** While a log needs fewer writes than the loop's shards do. */
   UNDER_LOAD,
   /** At any load, so that tests reach the log. */

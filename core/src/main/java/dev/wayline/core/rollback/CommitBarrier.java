@@ -91,6 +91,13 @@ final class CommitBarrier implements StoreGuard.Barrier {
   }
 
   @Override
+  public void requestWriteCheckSince(long startMillis) {
+    if (checkStartMillis <= startMillis) {
+      mainLoop.execute(this::startCheck);
+    }
+  }
+
+  @Override
   public boolean hasVerdict(long checkNumber) {
     return checks.hasPassed(checkNumber);
   }

@@ -11,6 +11,7 @@ import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.cluster.membership.View;
 import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.cluster.placement.SlotLoads;
+import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
@@ -77,6 +78,7 @@ public final class Router implements CommandSender {
 
   public Router(
       Storage storage,
+      ServerLogs serverLogs,
       Format format,
       PeerTransport transport,
       List<Router> routers,
@@ -95,7 +97,8 @@ public final class Router implements CommandSender {
     this.scheduler = new CallScheduler(loop, storage.counters());
     this.directory = new QueueDirectory(loop, format, this);
     this.host =
-        new RootHost(storage, format, this, machines.apply(this, directory), this::routeCall);
+        new RootHost(
+            storage, serverLogs, format, this, machines.apply(this, directory), this::routeCall);
     this.storeAdmission =
         new StoreAdmission(storage, host, call -> passCall(call, host::submitCall));
   }

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.commitlog.CommitLog;
+import dev.wayline.core.commitlog.CommitLog.Delta;
 import dev.wayline.core.commitlog.CommitLog.Pin;
 import dev.wayline.core.commitlog.CommitLogs;
 import dev.wayline.core.expiry.RootStalls;
@@ -17,7 +18,6 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.proto.LogPosition;
-import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.runtime.RootWriter.Committed;
 import dev.wayline.core.runtime.RootWriter.Lost;
 import dev.wayline.core.runtime.RootWriter.Predicted;
@@ -372,17 +372,17 @@ final class CommitLoop implements CommitLog.Member {
   }
 
   @Override
-  public @Nullable RootDelta buildDelta(CommitLog requester) {
+  public @Nullable Delta buildDelta(CommitLog requester) {
     if (!requester.equals(log)) {
       return null;
     }
     Root current = requireNonNull(root);
-    List<RootDelta> deltas = new ArrayList<>(1);
+    List<Delta> deltas = new ArrayList<>(1);
     current.getScope().runTask(() -> addDelta(current, requester, deltas));
     return current.getScope().isClosed() || deltas.isEmpty() ? null : deltas.getFirst();
   }
 
-  private void addDelta(Root current, CommitLog target, List<RootDelta> deltas) {
+  private void addDelta(Root current, CommitLog target, List<Delta> deltas) {
     if (current.getTable().getInlineBytes() > MAX_INLINE_BYTES) {
       leaveLog();
       return;
@@ -391,8 +391,9 @@ final class CommitLoop implements CommitLog.Member {
     if (commit == null) {
       return;
     }
-    deltas.add(current.buildDelta(commit));
-    writingBytes = deltas.getFirst().getSerializedSize();
+    ByteString body = current.encodeDelta(commit);
+    deltas.add(new Delta(id.index(), commit.getSequence(), body));
+    writingBytes = body.size();
     hasDeltaAfterCheckpoint = true;
     if (current.getCompactor().getEndedFlushCount() >= checkpointFlushCount) {
       startWrite(current, commit, target, Priority.URGENT);

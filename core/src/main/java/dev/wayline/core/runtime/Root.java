@@ -19,7 +19,6 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
-import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Compactor;
@@ -414,8 +413,8 @@ public final class Root implements RootView, Effects.Host {
   }
 
   /** As {@link #encodeVersion}, with only the changes since the previous version. */
-  RootDelta buildDelta(Commit commit) {
-    return content.buildDelta(commit.header().toBuilder());
+  ByteString encodeDelta(Commit commit) {
+    return RootCodec.encodeRoot(content.addChanges(commit.header().toBuilder()));
   }
 
   void markConfirmed(Commit commit) {

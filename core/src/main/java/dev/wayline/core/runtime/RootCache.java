@@ -253,7 +253,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
         new RootLoader(
             id,
             storage,
-            context.logs(),
+            context.logs().getServerLogs(),
             machines,
             version -> new Root(id, context, this, stalls, version),
             stalls::recordFailedRequest,

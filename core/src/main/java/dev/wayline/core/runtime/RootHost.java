@@ -8,6 +8,7 @@ import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.admission.CommandType;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.commitlog.CommitLogs;
+import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.expiry.GracePeriods;
 import dev.wayline.core.expiry.Outage;
 import dev.wayline.core.expiry.ServiceClock;
@@ -63,6 +64,7 @@ public final class RootHost {
   /** Creates a host that passes the calls of a root that it has given up to {@code rerouter}. */
   public RootHost(
       Storage storage,
+      ServerLogs serverLogs,
       Format format,
       CommandSender sender,
       MachineFactory machines,
@@ -86,7 +88,7 @@ public final class RootHost {
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
             pacer,
-            new CommitLogs(storage, pacer::computeIntervalMillis));
+            new CommitLogs(storage, serverLogs, pacer::computeIntervalMillis));
   }
 
   public void submitCall(Call call) {

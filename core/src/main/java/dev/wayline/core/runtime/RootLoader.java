@@ -7,7 +7,8 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.async.TaskScope;
-import dev.wayline.core.commitlog.CommitLogs;
+import dev.wayline.core.commitlog.LogReplay;
+import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
@@ -50,7 +51,7 @@ final class RootLoader implements Cancellable {
 
   private final RootId id;
   private final Storage storage;
-  private final CommitLogs logs;
+  private final ServerLogs logs;
   private final MachineFactory machines;
   private final Function<RootVersion, Root> rootFactory;
   private final Runnable onFailedRequest;
@@ -70,7 +71,7 @@ final class RootLoader implements Cancellable {
   RootLoader(
       RootId id,
       Storage storage,
-      CommitLogs logs,
+      ServerLogs logs,
       MachineFactory machines,
       Function<RootVersion, Root> rootFactory,
       Runnable onFailedRequest,
@@ -215,13 +216,24 @@ final class RootLoader implements Cancellable {
     if (version.hasLogPosition()) {
       logReplay =
           logs.replayLog(
-              id,
+              storage.loop(),
+              id.index(),
               version,
-              replayed -> loadParts(replayed, stored),
-              this::failLoad,
+              result -> handleReplay(result, version, stored),
               onFailedRequest);
     } else {
       loadParts(version, stored);
+    }
+  }
+
+  private void handleReplay(LogReplay.Result result, RootVersion checkpoint, StoredVersion stored) {
+    switch (result) {
+      case LogReplay.Replayed(RootVersion version) -> loadParts(version, stored);
+      case LogReplay.Damaged(Failure failure) -> failLoad(failure);
+      case LogReplay.Hole() -> {
+        checkForRollback(checkpoint, stored.precondition());
+        failLoad(Failures.create(FailureCode.UNAVAILABLE, "The log of " + id + " has a hole"));
+      }
     }
   }
 

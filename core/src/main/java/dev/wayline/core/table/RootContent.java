@@ -9,7 +9,6 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Payload;
-import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootVersion;
 import java.util.List;
 import java.util.function.Consumer;
@@ -117,7 +116,7 @@ public final class RootContent {
   /**
    * As {@link #addContent}, with only the changes since the last version; see {@link RootReplay}.
    */
-  public RootDelta buildDelta(RootVersion.Builder version) {
+  public RootVersion.Builder addChanges(RootVersion.Builder version) {
     boolean hasStructure =
         table.resident.hasNewLayers() || table.paged.hasNewLayers() || records.hasNewStructure();
     if (hasStructure) {
@@ -125,14 +124,13 @@ public final class RootContent {
     } else {
       records.addAppendedToVersion(version);
     }
-    return RootDelta.newBuilder()
-        .setShardIndex(id.index())
+    version
+        .getDeltaBuilder()
         .setHasStructure(hasStructure)
         .addAllRemovedResidentKeys(
             table.resident.takeChanges(version.getResidentBuilder(), hasStructure))
-        .addAllRemovedPagedKeys(table.paged.takeChanges(version.getPagedBuilder(), hasStructure))
-        .setVersion(version)
-        .build();
+        .addAllRemovedPagedKeys(table.paged.takeChanges(version.getPagedBuilder(), hasStructure));
+    return version;
   }
 
   public void close() {

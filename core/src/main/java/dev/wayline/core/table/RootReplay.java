@@ -2,8 +2,6 @@ package dev.wayline.core.table;
 
 import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
-import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.proto.LogEntry;
 import dev.wayline.core.proto.RecordLog;
 import dev.wayline.core.proto.RootDelta;
 import dev.wayline.core.proto.RootVersion;
@@ -15,11 +13,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Applies the deltas of {@link RootContent#buildDelta} to a checkpoint. The result is the root
+ * Applies the deltas of {@link RootContent#addChanges} to a checkpoint. The result is the root
  * object that a CAS would have stored, so nothing that reads a version needs to know of logs.
  */
 public final class RootReplay {
-  private final RootId root;
+  private final int shardIndex;
   private final TreeReplay resident;
   private final TreeReplay paged;
   private List<RecordLog> recordLogs;
@@ -47,35 +45,27 @@ public final class RootReplay {
     }
   }
 
-  public RootReplay(RootId root, RootVersion checkpoint) {
-    this.root = root;
+  public RootReplay(int shardIndex, RootVersion checkpoint) {
+    this.shardIndex = shardIndex;
     header = checkpoint;
     resident = new TreeReplay(checkpoint.getResident());
     paged = new TreeReplay(checkpoint.getPaged());
     recordLogs = new ArrayList<>(checkpoint.getRecordLogsList());
   }
 
-  public long getSequence() {
-    return header.getSequence();
+  public int getShardIndex() {
+    return shardIndex;
   }
 
-  /**
-   * Skips a delta that does not follow the present version. The checkpoint is then stale: the root
-   * has left the log by a CAS, and has come back.
-   */
-  public void applyEntry(LogEntry entry) {
-    for (RootDelta delta : entry.getDeltasList()) {
-      if (delta.getShardIndex() == root.index()
-          && delta.getVersion().getSequence() == getSequence() + 1) {
-        applyDelta(delta);
-      }
-    }
+  public long getSequence() {
+    return header.getSequence();
   }
 
   /** Returns a version that names no log. */
   public RootVersion buildVersion() {
     return header.toBuilder()
         .clearLogPosition()
+        .clearDelta()
         .clearMetadataCrc32C()
         .clearFingerprint()
         .setResident(resident.buildTree())
@@ -85,8 +75,16 @@ public final class RootReplay {
         .build();
   }
 
-  private void applyDelta(RootDelta delta) {
-    header = delta.getVersion();
+  /**
+   * Skips a {@code version} that does not follow the present one. The checkpoint is then stale: the
+   * root has left the log by a CAS, and has come back.
+   */
+  public void applyDelta(RootVersion version) {
+    if (version.getSequence() != getSequence() + 1) {
+      return;
+    }
+    header = version;
+    RootDelta delta = version.getDelta();
     boolean hasStructure = delta.getHasStructure();
     resident.applyChanges(header.getResident(), delta.getRemovedResidentKeysList(), hasStructure);
     paged.applyChanges(header.getPaged(), delta.getRemovedPagedKeysList(), hasStructure);

@@ -18,7 +18,6 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
-import dev.wayline.core.proto.LogEntry;
 import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
@@ -85,7 +84,7 @@ class RootContentTest {
     Random random = new Random(keyCount);
     loadVersion(RootVersion.getDefaultInstance());
     RootVersion checkpoint = buildCheckpoint(content.buildNextVersion(0).version());
-    RootReplay replay = new RootReplay(RootId.CATALOG, checkpoint);
+    RootReplay replay = new RootReplay(0, checkpoint);
     for (int round = 0; round < 1500; round++) {
       for (int change = random.nextInt(6); change > 0; change--) {
         changeRow(random, RowKind.KEY.toKey().withInt(random.nextInt(keyCount)));
@@ -97,11 +96,10 @@ class RootContentTest {
       // The jump drops the request records.
       long clockMillis = round % 400 == 399 ? 2 * RequestRecords.RETENTION_MILLIS : 0;
       RootVersion header = content.buildNextVersion(clockMillis).version().build();
-      replay.applyEntry(
-          LogEntry.newBuilder().addDeltas(content.buildDelta(header.toBuilder())).build());
+      replay.applyDelta(content.addChanges(header.toBuilder()).build());
       if (random.nextInt(20) == 0) {
         checkpoint = buildCheckpoint(header.toBuilder());
-        RootReplay next = new RootReplay(RootId.CATALOG, checkpoint);
+        RootReplay next = new RootReplay(0, checkpoint);
         assertThat(sortRows(replay.buildVersion())).isEqualTo(sortRows(next.buildVersion()));
         replay = next;
       }

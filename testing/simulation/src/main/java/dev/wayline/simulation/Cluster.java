@@ -74,7 +74,7 @@ final class Cluster {
   private long rollbackMarkerWriteCount;
   private ToLongFunction<String> writeDelayMillis = _ -> 0;
   private boolean isEverySideServing;
-  private CommitLogMode commitLogMode = CommitLogMode.NEVER;
+  private CommitLogMode commitLogMode = CommitLogMode.UNDER_LOAD;
   private boolean createsOnIfMatch;
   private int storeEndpointCount = 1;
 
@@ -123,6 +123,17 @@ final class Cluster {
   /** Gives later processes another bucket, which has {@code objects} and {@code newFormat}. */
   void replaceBucket(Format newFormat, Map<String, ByteString> objects) {
     bucket = new BucketInvariants(scheduler, newFormat);
+    storeObjects(objects);
+  }
+
+  /** As {@link #replaceBucket}, for objects that may be damaged. */
+  void replaceBucketWithoutChecks(Format newFormat, Map<String, ByteString> objects) {
+    bucket = new BucketInvariants(scheduler, newFormat);
+    bucket.disableChecks();
+    storeObjects(objects);
+  }
+
+  private void storeObjects(Map<String, ByteString> objects) {
     store = createStore(bucket);
     // A root's invariants involve the catalog and the objects that it references.
     Comparator<String> order =

@@ -125,11 +125,16 @@ final class RollbackRun {
     return objects;
   }
 
+  /** Lets servers raise the alarm, for the rest of the run. */
+  static void expectAlarm(VirtualScheduler scheduler) {
+    scheduler.incrementCounter(COUNTER);
+  }
+
   /** Takes the store back to {@code backupMicros}, and returns its immutable objects. */
   static List<ObjectSummary> restoreBucket(
       VirtualScheduler scheduler, Cluster cluster, long backupMicros) {
     scheduler.traceEvent("store", "goes back to", backupMicros / 1e6);
-    scheduler.incrementCounter(COUNTER);
+    expectAlarm(scheduler);
     SimulatedStore store = cluster.getStore();
     store.rollBack(backupMicros, scheduler.getMicros());
     cluster.getBucket().restoreFeatureLevels(store::readObject);

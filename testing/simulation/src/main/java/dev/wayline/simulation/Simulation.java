@@ -102,10 +102,7 @@ final class Simulation {
 
   /** The workload is too light to reach a log often by its load. */
   private static CommitLogMode selectCommitLogMode(long seed) {
-    if (seed % 3 != 0) {
-      return CommitLogMode.ALWAYS;
-    }
-    return seed % 9 == 0 ? CommitLogMode.UNDER_LOAD : CommitLogMode.NEVER;
+    return seed % 3 != 0 ? CommitLogMode.ALWAYS : CommitLogMode.UNDER_LOAD;
   }
 
   private void runRandomWorkload(boolean isUpgrade) {

@@ -4,11 +4,10 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
-import dev.wayline.core.commitlog.LogCodec;
+import dev.wayline.core.commitlog.StoredEntry;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.proto.LogEntry;
 import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.RootReplay;
@@ -24,7 +23,7 @@ import java.util.function.BiConsumer;
  * no write or deletion takes a shard back.
  */
 final class StoredLogs {
-  private final Map<String, LogEntry> entriesByName = new HashMap<>();
+  private final Map<String, StoredEntry> entriesByName = new HashMap<>();
   private final Map<RootId, LoggedRoot> loggedRoots = new LinkedHashMap<>();
 
   /** A root whose stored object names a log. */
@@ -35,18 +34,22 @@ final class StoredLogs {
 
     LoggedRoot(RootId root, RootVersion checkpoint) {
       position = checkpoint.getLogPosition();
-      replay = new RootReplay(root, checkpoint);
+      replay = new RootReplay(root.index(), checkpoint);
       nextIndex = position.getIndex();
     }
 
     /** Applies the next entry, if it is stored and is no fence. */
     boolean tryAdvance() {
-      LogEntry entry =
+      StoredEntry entry =
           entriesByName.get(ObjectNames.getLogEntryName(position.getLogId(), nextIndex));
-      if (entry == null || LogCodec.isFence(entry)) {
+      if (entry == null || entry.isFence()) {
         return false;
       }
-      replay.applyEntry(entry);
+      try {
+        entry.applyTo(replay);
+      } catch (CorruptObjectException e) {
+        throw new VerifyException("A delta at " + position + " is unreadable", e);
+      }
       nextIndex++;
       return true;
     }
@@ -73,8 +76,9 @@ final class StoredLogs {
   /** Passes each version that becomes the newest of its root to {@code onVersion}. */
   void addEntry(String name, ByteString body, BiConsumer<RootId, RootVersion> onVersion) {
     try {
-      LogEntry entry = LogCodec.decodeEntry(body);
-      LogEntry previous = entriesByName.put(name, entry);
+      StoredEntry entry = StoredEntry.decodeEntry(body);
+      verify(entry.isIntact(), "Log entry %s is damaged", name);
+      StoredEntry previous = entriesByName.put(name, entry);
       verify(previous == null || previous.equals(entry), "Log entry %s changed", name);
     } catch (CorruptObjectException e) {
       throw new VerifyException("Log entry " + name + " is unreadable", e);
@@ -100,10 +104,10 @@ final class StoredLogs {
     return true;
   }
 
-  /** Returns the entries that no root needs. Fences stay for ever. */
+  /** Returns the entries that no root needs. A dead writer's fences stay for ever. */
   List<String> findOrphans() {
     return entriesByName.entrySet().stream()
-        .filter(entry -> !LogCodec.isFence(entry.getValue()) && !isNeeded(entry.getKey()))
+        .filter(entry -> !entry.getValue().isFence() && !isNeeded(entry.getKey()))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -164,7 +164,7 @@ final class BackupTest {
               Scenario.draw(random).withStateBytes(64 << 20),
               cluster ->
                   cluster.setCommitLogMode(
-                      seed % 2 == 0 ? CommitLogMode.ALWAYS : CommitLogMode.NEVER));
+                      seed % 2 == 0 ? CommitLogMode.ALWAYS : CommitLogMode.UNDER_LOAD));
       VirtualScheduler scheduler = simulation.scheduler;
       workload = new Workload(scheduler, simulation.clients);
       prepareBucket.accept(simulation.clients);
