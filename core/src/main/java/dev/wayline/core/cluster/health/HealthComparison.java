@@ -104,8 +104,10 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
       return describeExcess("round trip", own.getRoundTripMs(), peerRoundTripMillis);
     }
     long peerStoreMicros = getPeerMedian(Health::getStoreLatencyUs);
+    // A write's result waits for its loop too.
+    long marginMillis = LATENCY_MARGIN_MILLIS + own.getLoopLagMs();
     if (peerStoreMicros > 0
-        && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * LATENCY_MARGIN_MILLIS) {
+        && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * marginMillis) {
       return describeExcess(
           "store latency", own.getStoreLatencyUs() / 1000, peerStoreMicros / 1000);
     }
