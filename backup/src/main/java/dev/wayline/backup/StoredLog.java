@@ -1,6 +1,5 @@
 package dev.wayline.backup;
 
-import com.google.protobuf.ByteString;
 import dev.wayline.core.commitlog.LogReplay;
 import dev.wayline.core.commitlog.StoredEntry;
 import dev.wayline.core.objectstore.CorruptObjectException;

@@ -20,6 +20,11 @@ public final class CommitLogs {
   /** A log has about this many entries in flight, so it saves writes above as many commits. */
   private static final int PIPELINE_DEPTH = 2;
 
+  /**
+   * Up to this latency, a second entry in flight costs more CPU time than the wait that it saves.
+   */
+  private static final int FAST_WRITE_MILLIS = 10;
+
   /** A single shard gains from the pipeline too, once it is being written most of the time. */
   private static final double BUSY_SHARD_FRACTION = 0.8;
 
@@ -108,6 +113,8 @@ public final class CommitLogs {
   }
 
   private long computeIntervalMillis() {
-    return Math.max(minIntervalMillis.getAsLong(), (long) (latencyMillis / PIPELINE_DEPTH));
+    double intervalMillis =
+        Math.max(latencyMillis / PIPELINE_DEPTH, Math.min(latencyMillis, FAST_WRITE_MILLIS));
+    return Math.max(minIntervalMillis.getAsLong(), (long) intervalMillis);
   }
 }

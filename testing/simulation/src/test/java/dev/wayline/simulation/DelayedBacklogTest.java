@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.NewMessage;
-import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +28,15 @@ final class DelayedBacklogTest {
   void drainNeedsNoReadForEachMessage(Layout layout) {
     ScriptedCluster script = new ScriptedCluster(layout);
     Set<ByteString> bodies = enqueueMessages(script);
-    long previousReadCount = script.cluster.sumCounter(Counter.STORE_READS);
+    List<String> readNames = new ArrayList<>();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !(request instanceof StoreRequest.Get get) || readNames.add(get.name()));
 
     drainMessages(script, bodies, 20, 100);
 
-    assertThat(script.cluster.sumCounter(Counter.STORE_READS) - previousReadCount)
-        .isLessThan(MESSAGE_COUNT / 10);
+    // The checks of a commit log's entries follow the time, and not the messages.
+    readNames.removeIf(name -> name.contains("/witness/") || name.contains("/sentinel/"));
+    assertThat(readNames.size()).isLessThan(MESSAGE_COUNT / 10);
   }
 
   /** The queue grows meanwhile, so most messages move to other partitions before they are due. */
