@@ -347,3 +347,18 @@ def test_certificate_of_one_server_does_not_turn_an_outage_into_a_refusal(fake, 
         monkeypatch.setattr(client._caller._endpoints[1], "send_request", refuse_certificate)
         with pytest.raises(wayline.UnavailableError):
             client.get_lease("key")
+
+
+def test_head_and_body_of_a_small_request_are_sent_together(fake, fake_client, monkeypatch):
+    sent_parts = []
+    original_send = socket.socket.send
+
+    def record_send(self, data):
+        sent_parts.append(bytes(data))
+        return original_send(self, data)
+
+    monkeypatch.setattr(socket.socket, "send", record_send)
+    fake.set_replies("purge", {"message_count": 1})
+    fake_client.get_queue("jobs").purge()
+
+    assert any(part.startswith(b"POST ") and part.endswith(b"}") for part in sent_parts)

@@ -12,6 +12,7 @@ import ssl
 import urllib.parse
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
 
 from ._clock import jitter, read_clock
 from ._errors import AccessDeniedError, WaylineError, create_error
@@ -152,6 +153,22 @@ class _Connection(http.client.HTTPConnection):
     ip_address = ""
     # Set until the first response, which the server's session ticket precedes.
     unsaved_tls: tuple[ssl.SSLContext, ssl.SSLSocket] | None = None
+    _head_parts: list[bytes] | None = None
+
+    def take_head(self) -> bytes:
+        """Ends the headers, and returns them instead of sending them."""
+        parts = self._head_parts = []
+        try:
+            self.endheaders()
+        finally:
+            self._head_parts = None
+        return b"".join(parts)
+
+    def send(self, data: Any) -> None:
+        if self._head_parts is None:
+            super().send(data)
+        else:
+            self._head_parts.append(data)
 
 
 class TlsSessions:
@@ -257,15 +274,14 @@ class Endpoint:
     __del__ = close
 
     def _send_message(
-        self, connection: http.client.HTTPConnection, chunks: Iterable[bytes], timeout: float
+        self, connection: _Connection, chunks: Iterable[bytes], timeout: float
     ) -> None:
         """Extends `timeout` by the time that buffered bytes need at the rate of the upload."""
         started_at, sent_size = read_clock(), 0
         remaining_chunks = iter(chunks)
-        first_chunk = next(remaining_chunks, b"")
+        # A head in a packet of its own would cost the server a second read and TLS record.
+        first_chunk = connection.take_head() + next(remaining_chunks, b"")
         try:
-            with _translate_network_errors(self.address, "OUTCOME_UNKNOWN"):
-                connection.endheaders()
             for chunk in itertools.chain([first_chunk], remaining_chunks):
                 unsent = memoryview(chunk)
                 while unsent:
