@@ -26,6 +26,7 @@ from ._errors import (
 from ._locks import create_reentrant_lock
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
 from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
+from ._routing import MAX_ROUTED_WAIT, HintRouter
 from ._transport import CHUNK_BYTES, FAILURE_COOLDOWN, AttemptError, Endpoint, Response
 
 # Only a resumable request is sent later than this after an attempt whose outcome is unknown.
@@ -158,6 +159,7 @@ class Caller:
     def reset_process_state(self) -> None:
         # Each process has its own order of preference, so a failed server's clients spread out.
         jitter.shuffle(self._endpoints)
+        self._router = HintRouter(self._endpoints)
         self._budget = RetryBudget()
         self._enqueue_windows = EnqueueWindows()
 
@@ -268,6 +270,12 @@ class Caller:
 
         for attempt_count in itertools.count(1):
             endpoint = self._choose_endpoint()
+            self._router.close_unused(endpoint)
+            owner = self._router.select_endpoint(request.path) if attempt_count == 1 else None
+            if owner and owner is not endpoint:
+                endpoint = owner
+                if wait > MAX_ROUTED_WAIT:
+                    wait, fields["wait_ms"] = MAX_ROUTED_WAIT, math.floor(MAX_ROUTED_WAIT * 1000)
             sent_at = read_clock()
             body_size = 0
             try:
@@ -309,6 +317,8 @@ class Caller:
                 ) as reply:
                     result = read_response(reply)
                 self._certificate_refusal_count = 0
+                if isinstance(result, dict):
+                    self._router.record_response(request.path, endpoint, result)
                 if attempt_count > 1:
                     self._budget.record_successful_retry()
                 return result, sent_at

@@ -32,6 +32,7 @@ RECOMPUTED_FIELDS = (
     "partition_count",
     "is_congested",
     "idle_partition",
+    "owner_hint",
     *COUNT_FIELDS,
     "reason",
 )

@@ -69,7 +69,7 @@ final class Connection {
   private final Dispatcher dispatcher;
   private final String authority;
   private final int overdueTickCount;
-  private final Endpoint endpoint;
+  final Endpoint endpoint;
   private final EventLoop loop;
   private final ManagedChannel channel;
   private final ClientCall<RequestBatch, ResponseBatch> stream;

@@ -134,7 +134,9 @@ final class Dispatcher {
     if (connection != null && (!call.needsRequestId() || requestIds.prepareSample())) {
       call.assignRequestId();
       if (call.isRoutable()) {
-        connection = router.selectConnection(call.getRequest(), connection, nowNanos);
+        Connection usual = connection;
+        connection = router.selectConnection(call.getRequest(), usual, nowNanos);
+        call.isRouted = !connection.equals(usual);
       }
       connection.sendAttempt(call, ++lastCallId);
       peakOpenCallCount = Math.max(peakOpenCallCount, countConcurrentCallers());

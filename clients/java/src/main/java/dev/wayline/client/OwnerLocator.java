@@ -171,7 +171,7 @@ final class OwnerLocator {
     };
   }
 
-  private static long hashName(String name) {
+  static long hashName(String name) {
     return digestName(name).getLong();
   }
 

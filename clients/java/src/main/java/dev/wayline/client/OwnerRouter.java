@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Saves a busy client's calls the forward to their owner. It uses only connections that are ready,
- * to configured endpoints, so no call waits for it. Confined to the event loop. See
+ * to configured endpoints, so no call waits for it. A client with several open calls keeps the
+ * servers' table, and any other follows hints. Confined to the event loop. See
  * journal/decisions/owner-routing.md.
  */
 final class OwnerRouter {
@@ -22,6 +23,7 @@ final class OwnerRouter {
 
   private final Dispatcher dispatcher;
   private final List<Endpoint> endpoints;
+  private final HintRouter hints;
   private final OwnerLocator locator = new OwnerLocator();
 
   /** A client does not open more connections than it has calls to spread over them. */
@@ -34,6 +36,7 @@ final class OwnerRouter {
   OwnerRouter(Dispatcher dispatcher, List<Endpoint> endpoints) {
     this.dispatcher = dispatcher;
     this.endpoints = endpoints;
+    hints = new HintRouter(endpoints);
     minOpenCallCount =
         dispatcher.options.connectsToAllEndpoints
             ? 0
@@ -47,18 +50,20 @@ final class OwnerRouter {
 
   /** Returns the connection to the owner of {@code request}, or else {@code fallback}. */
   Connection selectConnection(Request request, Connection fallback, long nowNanos) {
-    if (remainingActiveTicks == 0) {
-      return fallback;
+    long serverId = 0;
+    if (remainingActiveTicks > 0) {
+      callCountSinceRefresh++;
+      serverId = locator.findOwner(request);
     }
-    callCountSinceRefresh++;
-    long serverId = locator.findOwner(request);
     for (int index = 0; index < endpoints.size() && serverId != 0; index++) {
       Connection connection = endpoints.get(index).getHealthyConnection(nowNanos);
       if (connection != null && connection.serverId == serverId) {
         return connection;
       }
     }
-    return fallback;
+    Endpoint hinted = serverId == 0 ? hints.selectEndpoint(request, nowNanos) : null;
+    Connection connection = hinted == null ? null : hinted.acquireConnection(nowNanos);
+    return connection != null ? connection : fallback;
   }
 
   /** As {@link OwnerLocator#localizeCount}, while this client routes its calls. */
@@ -68,14 +73,15 @@ final class OwnerRouter {
         : locator.localizeCount(request, partitionCount);
   }
 
-  void recordResponse(Request request, Response response) {
+  void recordResponse(Request request, Endpoint endpoint, Response response) {
+    hints.recordResponse(request, endpoint, response, System.nanoTime());
     if (remainingActiveTicks > 0) {
       locator.recordReceipts(request, response);
     }
   }
 
   void runTick(int openCallCount, long nowNanos) {
-    // The load generator's own transport stands for HTTP clients, which do not route.
+    // The load generator's own transport stands for HTTP clients, which only follow hints.
     boolean canRoute = endpoints.size() > 1 && dispatcher.options.channelFactory == null;
     if (canRoute && openCallCount >= minOpenCallCount) {
       remainingActiveTicks = ACTIVE_TICKS;

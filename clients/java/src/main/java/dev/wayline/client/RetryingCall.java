@@ -32,6 +32,9 @@ final class RetryingCall implements Call {
    */
   static final String NEW_WAITER_ID = "wl1-new";
 
+  /** The load generator's HTTP transport has no pings, so it polls as the Python library does. */
+  private static final int MAX_ROUTED_HTTP_WAIT_MILLIS = 1000;
+
   private static final int INITIAL_JITTER_MILLIS = 50;
   private static final int MAX_JITTER_MILLIS = 1_000;
   private static final int MAX_IDLE_DELAY_MILLIS = 2_000;
@@ -66,6 +69,10 @@ final class RetryingCall implements Call {
   private int attemptCount;
   private int pingTimeoutCount;
   private @Nullable Connection connection;
+
+  /** Whether the attempt goes to an owner, and not to the client's usual server. */
+  boolean isRouted;
+
   private @Nullable Future<?> retryTimer;
   private @Nullable Response lastFailure;
   private boolean maybeApplied;
@@ -214,6 +221,9 @@ final class RetryingCall implements Call {
     if (fields != null) {
       // The first attempt has the caller's wait_ms, so that the server refuses an invalid one.
       int sentWaitMillis = attemptCount == 0 ? fields.waitMillis() : remainingWaitMillis;
+      if (attemptCount == 0 && isRouted && dispatcher.options.channelFactory != null) {
+        sentWaitMillis = Math.min(sentWaitMillis, MAX_ROUTED_HTTP_WAIT_MILLIS);
+      }
       new RetryFields(requestId, isFirstTransmission, sentWaitMillis).writeTo(builder);
       isFirstTransmission = false;
     } else if (remainingWaitMillis < waitMillis) {
@@ -244,10 +254,10 @@ final class RetryingCall implements Call {
    *     budget, because reconnection has its own backoff
    */
   void endAttempt(Response response, boolean isFailover) {
+    Connection source = Objects.requireNonNull(connection);
     // The failure of a cancelled transfer is local.
     boolean isProxied =
-        (dispatcher.options.assumesProxy || !Objects.requireNonNull(connection).isDirect)
-            && !(cancelled && transfer != null);
+        (dispatcher.options.assumesProxy || !source.isDirect) && !(cancelled && transfer != null);
     connection = null;
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> observer.onReceived(ended, response));
@@ -264,6 +274,7 @@ final class RetryingCall implements Call {
                 || (isProxied && Responses.mayHideAppliedCopy(failure));
     if (!response.hasFailure()
         || (!isUnknown && settlesEarlierAttempts(failure.getCode()) && !isPastSettlementLimit())) {
+      dispatcher.router.recordResponse(request, source.endpoint, response);
       deliverReply(response);
       return;
     }
@@ -460,7 +471,6 @@ final class RetryingCall implements Call {
   }
 
   private void deliverReply(Response response) {
-    dispatcher.router.recordResponse(request, response);
     if (response.hasEnqueue()) {
       dispatcher.partitionCounts.recordCount(
           request.getEnqueue().getQueue(), response.getEnqueue().getPartitionCount());

@@ -66,14 +66,15 @@ final class DequeueOperation {
             queue,
             index,
             command,
-            (routes, _, reply) -> {
+            (routes, lastIndex, reply) -> {
               if (reply.hasFailure()) {
                 clientRequest.sendFailure(reply.getFailure());
               } else {
                 clientRequest.sendResponse(
                     Response.newBuilder()
                         .setDequeue(
-                            PartitionCaller.toDequeueResponse(clientRequest, routes, reply)));
+                            PartitionCaller.toDequeueResponse(
+                                clientRequest, routes, routes.getRoot(lastIndex), reply)));
               }
               onEnd.run();
             });

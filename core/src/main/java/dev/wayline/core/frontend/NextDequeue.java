@@ -74,7 +74,8 @@ final class NextDequeue {
     if (receipt.getSkipsNext()) {
       int partitionCount = Math.max(queue.entry().getPartitionCount(), receipt.getPartition() + 1);
       int hintIndex = queue.selectIndex(partitionCount, dequeue.getSelector(), "");
-      onMessages.accept(DequeueResponse.newBuilder().setHintPartition(hintIndex).build());
+      DequeueResponse hint = DequeueResponse.newBuilder().setHintPartition(hintIndex).build();
+      onMessages.accept(PartitionCaller.addOwnerHint(clientRequest, queue, partitionRoot, hint));
     } else if (reply == null || isRefusedAsEarly(reply)) {
       clientRequest.sendPrepared(
           createCommand().build(),
@@ -86,7 +87,8 @@ final class NextDequeue {
       // Nothing is recorded, so another attempt may have taken messages, or may take them later.
       clientRequest.sendFailure(Outcomes.toUnknown(reply.getFailure()));
     } else {
-      onMessages.accept(PartitionCaller.toDequeueResponse(clientRequest, queue, reply));
+      onMessages.accept(
+          PartitionCaller.toDequeueResponse(clientRequest, queue, partitionRoot, reply));
     }
   }
 

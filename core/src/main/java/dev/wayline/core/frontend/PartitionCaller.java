@@ -2,8 +2,10 @@ package dev.wayline.core.frontend;
 
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.OwnerHint;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -125,7 +127,33 @@ final class PartitionCaller {
         });
   }
 
+  /** Converts the reply of the partition in {@code root}. */
   static DequeueResponse toDequeueResponse(
+      ClientRequest clientRequest, QueueRoutes queue, RootId root, Reply reply) {
+    return addOwnerHint(clientRequest, queue, root, convertReply(clientRequest, queue, reply));
+  }
+
+  /** The consumer continues in {@code root}, unless {@code response} has a hint. */
+  static DequeueResponse addOwnerHint(
+      ClientRequest clientRequest, QueueRoutes queue, RootId root, DequeueResponse response) {
+    String address = clientRequest.getStorage().config().address();
+    String ownerAddress =
+        clientRequest
+            .getSender()
+            .getOwnerAddress(
+                response.hasHintPartition() ? queue.getRoot(response.getHintPartition()) : root);
+    if (ownerAddress.isEmpty() || ownerAddress.equals(address)) {
+      return response;
+    }
+    return response.toBuilder()
+        .setOwnerHint(
+            OwnerHint.newBuilder()
+                .setServerId(Owner.computeId(address))
+                .setOwnerId(Owner.computeId(ownerAddress)))
+        .build();
+  }
+
+  private static DequeueResponse convertReply(
       ClientRequest clientRequest, QueueRoutes queue, Reply reply) {
     Outcome outcome = reply.getOutcome();
     if (outcome.hasRedirectPartition()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.GetRoutingTableRequest;
@@ -56,6 +57,37 @@ class OwnerRoutingTest {
       } while (forwardCount > 0 && System.nanoTime() - deadlineNanos < 0);
 
       assertThat(forwardCount).isZero();
+    }
+  }
+
+  /** One call is open at a time, so the client has no table. Most queues have another owner. */
+  @ParameterizedTest
+  @EnumSource
+  void busyConsumerFollowsTheOwnerHints(Layout layout) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.newBuilder().setServerCount(3).setLayout(layout).start();
+        WaylineClient client =
+            new WaylineClient(ClientOptions.newBuilder(cluster.getEndpoints()).build())) {
+      int hintCount = 0;
+      for (int index = 0; hintCount < 30 && index < 1000; index++) {
+        WorkQueue queue = client.getQueue("events-" + index);
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        boolean isForwarded;
+        do {
+          queue.enqueueMessage(ByteString.EMPTY).getOrThrow();
+          var dequeue = DequeueRequest.newBuilder().setQueue(queue.getName()).setPartition(0);
+          isForwarded =
+              client
+                  .call(Request.newBuilder().setDequeue(dequeue).build())
+                  .getOrThrow()
+                  .getDequeue()
+                  .hasOwnerHint();
+          hintCount += isForwarded ? 1 : 0;
+        } while (isForwarded && System.nanoTime() - deadlineNanos < 0);
+
+        assertThat(isForwarded).isFalse();
+      }
+      assertThat(hintCount).isGreaterThanOrEqualTo(30);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.wayline.core.cluster.placement;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.wayline.api.v1.RoutingTable;
-import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.RootRef;
@@ -116,8 +115,8 @@ public final class Placement {
   /** Returns the table with which the clients of the server at {@code address} find owners. */
   public RoutingTable toRoutingTable(String address, boolean isPacked) {
     return RoutingTable.newBuilder()
-        .setServerId(Digests.hashText(address).high())
-        .addAllOwnerIds(Lists.transform(owners, owner -> Digests.hashText(owner.address()).high()))
+        .setServerId(Owner.computeId(address))
+        .addAllOwnerIds(Lists.transform(owners, owner -> Owner.computeId(owner.address())))
         .addAllSlotOwners(Ints.asList(ownerIndexes))
         .setPacked(isPacked)
         .build();

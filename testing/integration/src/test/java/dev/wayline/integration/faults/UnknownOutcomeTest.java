@@ -168,6 +168,7 @@ class UnknownOutcomeTest extends ClusterFixture {
     } else if (result.hasDequeue()) {
       result
           .getDequeueBuilder()
+          .clearOwnerHint()
           .getMessagesBuilderList()
           .forEach(Delivery.Builder::clearValidForMs);
     }
