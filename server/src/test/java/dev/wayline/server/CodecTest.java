@@ -2,13 +2,18 @@ package dev.wayline.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
+import com.google.gson.Strictness;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.util.JsonFormat;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.RequestBatch;
@@ -83,6 +88,47 @@ class CodecTest {
             .isEqualTo(request);
       }
     }
+  }
+
+  /** The server reads JSON by itself, so a strict library judges each body that it accepts. */
+  @Test
+  void changedJsonIsAcceptedOnlyIfAStrictParserReadsTheSameRequest() throws Exception {
+    String original =
+        """
+        {"messages": [{"body": "+/8=", "key": "a\\"\\\\\\n\\u00e9\\ud83d\\ude00 鍵 and more", "delay_ms": 1.0e2},
+          {"attributes": {"a": "b", "c": ""}, "group": null, "delayMs": "70"}],
+          "partition": 10, "first_attempt": true}""";
+    Gson strictParser = new GsonBuilder().setStrictness(Strictness.STRICT).create();
+    int acceptedCount = 0;
+    try (RawHttp http = server.openHttp()) {
+      for (int round = 0; round < 5000; round++) {
+        StringBuilder body = new StringBuilder(original);
+        for (int count = round % 3; count > 0; count--) {
+          int index = random.nextInt(body.length());
+          String symbols = "{}[],:\"\\ \n\0-.01eud";
+          int symbolIndex = random.nextInt(symbols.length());
+          body.replace(
+              index,
+              index + random.nextInt(2),
+              symbols.substring(symbolIndex, symbolIndex + random.nextInt(2)));
+        }
+        http.sendRequest("POST /v1/queues/q/enqueue", ByteString.copyFromUtf8(body.toString()));
+        int status = http.readReply().status();
+        if (status != 200) {
+          assertThat(status).as("%s", body).isEqualTo(400);
+          assertThat(body.toString()).isNotEqualTo(original);
+          continue;
+        }
+        acceptedCount++;
+        EnqueueRequest.Builder expected = EnqueueRequest.newBuilder().setQueue("q");
+        assertThat(strictParser.fromJson(body.toString(), JsonElement.class)).isNotNull();
+        JsonFormat.parser().merge(body.toString(), expected);
+        assertThat(server.node.requests.remove().getEnqueue())
+            .as("%s", body)
+            .isEqualTo(expected.build());
+      }
+    }
+    assertThat(acceptedCount).isBetween(2000, 4000);
   }
 
   @Test

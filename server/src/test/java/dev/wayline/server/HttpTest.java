@@ -60,6 +60,14 @@ class HttpTest {
   }
 
   @Test
+  void refusesAStringThatIsNotUtf8() throws Exception {
+    // The second and third byte are an overlong encoding of a slash.
+    http.sendRequest(
+        ACQUIRE, ByteString.copyFromUtf8("{\"key\":\"").concat(ByteString.fromHex("61c0af227d")));
+    assertThat(http.readReply().getText()).contains("'key' is not valid UTF-8");
+  }
+
+  @Test
   void convertsJsonWithSnakeCaseAndZeroValues() throws Exception {
     Reply reply =
         server.callHttp(

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.store.S3Request.Header;
-import dev.wayline.transport.AsciiBuffer;
+import dev.wayline.transport.ByteBuilder;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -46,9 +46,9 @@ final class RequestSigner {
   private final String region;
   private final InstantSource clock;
   private final MessageDigest sha256 = Digests.createSha256();
-  private final AsciiBuffer canonicalRequest = new AsciiBuffer();
-  private final AsciiBuffer signedNames = new AsciiBuffer();
-  private final AsciiBuffer head = new AsciiBuffer();
+  private final ByteBuilder canonicalRequest = new ByteBuilder(512);
+  private final ByteBuilder signedNames = new ByteBuilder(512);
+  private final ByteBuilder head = new ByteBuilder(512);
   private @Nullable Context cachedContext;
 
   RequestSigner(Endpoint endpoint, String region, InstantSource clock) {
@@ -103,7 +103,7 @@ final class RequestSigner {
   /** Signs {@link #canonicalRequest}, and overwrites it. */
   private byte[] computeSignature(Context context) {
     sha256.update(canonicalRequest.getArray(), 0, canonicalRequest.getLength());
-    AsciiBuffer digest = canonicalRequest.clear().appendHex(sha256.digest());
+    ByteBuilder digest = canonicalRequest.clear().appendHex(sha256.digest());
     context.hmac().update(context.signedPrefix());
     context.hmac().update(digest.getArray(), 0, digest.getLength());
     return context.hmac().doFinal();

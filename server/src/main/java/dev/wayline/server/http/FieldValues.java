@@ -1,31 +1,31 @@
 package dev.wayline.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.OneofDescriptor;
-import com.google.protobuf.Message;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import dev.wayline.server.gateway.ZeroFields;
 import dev.wayline.server.security.RefusedException;
+import dev.wayline.transport.ByteBuilder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
-/** Converts the names and texts of a JSON body or a query, by the proto3 JSON mapping. */
+/** Writes the texts of a JSON body or a query in the binary encoding, by the proto3 mapping. */
 final class FieldValues {
   /** Longer numbers and larger exponents would take seconds to convert. */
   private static final int MAX_DIGIT_COUNT = 100;
 
-  private static final Map<Descriptor, Map<String, FieldDescriptor>> FIELDS_BY_TYPE =
-      new ConcurrentHashMap<>();
+  /** A message's length is written last, as a padded varint of this size. */
+  private static final int LENGTH_BYTES = 4;
+
+  private final ByteBuilder output;
+  private boolean mayBeUrlSafe;
 
   /** A name or value does not match the message's type. */
   static final class InvalidFieldException extends Exception {
@@ -40,85 +40,108 @@ final class FieldValues {
     }
   }
 
-  private FieldValues() {}
+  FieldValues(ByteBuilder output) {
+    this.output = output;
+  }
 
-  /** Returns the field of {@code type} with this snake-case or camel-case {@code name}. */
-  static FieldDescriptor findField(Descriptor type, String name) throws InvalidFieldException {
-    FieldDescriptor field =
-        FIELDS_BY_TYPE.computeIfAbsent(type, FieldValues::indexFields).get(name);
-    if (field == null) {
-      throw new InvalidFieldException(
-          type.getName() + " has no field '" + RefusedException.abbreviateText(name) + "'");
+  /** Returns the argument for {@link #endMessage}. */
+  int startMessage(JsonField field) {
+    writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    return output.extendBy(LENGTH_BYTES);
+  }
+
+  void endMessage(int lengthOffset) {
+    int length = output.getLength() - lengthOffset - LENGTH_BYTES;
+    for (int index = 0; index < LENGTH_BYTES; index++) {
+      int continuation = index < LENGTH_BYTES - 1 ? 0x80 : 0;
+      output.getArray()[lengthOffset + index] =
+          (byte) (((length >> (7 * index)) & 0x7f) | continuation);
     }
-    return field;
   }
 
-  /** Returns one bit, which all fields of a oneof share. */
-  static long getConflictMask(FieldDescriptor field) {
-    OneofDescriptor oneof = field.getContainingOneof();
-    return 1L << (oneof == null ? field : oneof.getField(0)).getIndex();
-  }
-
-  /** Throws if {@code message} already has {@code field}, or another field of its oneof. */
-  static void checkUnset(Message.Builder message, FieldDescriptor field)
+  /** Writes the value in this range of {@code text}. Returns false if the field is still unset. */
+  boolean writeScalar(JsonField field, byte[] text, int start, int end)
       throws InvalidFieldException {
-    if (field.isRepeated() ? message.getRepeatedFieldCount(field) > 0 : message.hasField(field)) {
-      throw new InvalidFieldException("'" + field.getName() + "' is set twice");
+    return switch (field.type) {
+      case STRING -> {
+        if (!Utf8.isWellFormed(text, start, end - start)) {
+          throw new InvalidFieldException("'" + field.getName() + "' is not valid UTF-8");
+        }
+        yield writeBytes(field, text, start, end - start);
+      }
+      case BYTES -> {
+        ByteBuffer data = decodeBase64(field, text, start, end);
+        yield writeBytes(field, data.array(), data.arrayOffset(), data.remaining());
+      }
+      default -> {
+        long value = parseNumber(field.descriptor, new String(text, start, end - start, UTF_8));
+        writeTag(field, WireFormat.WIRETYPE_VARINT);
+        writeVarint(value);
+        yield value != 0 || field.keepsZero;
+      }
+    };
+  }
+
+  private boolean writeBytes(JsonField field, byte[] data, int start, int length) {
+    writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    writeVarint(length);
+    output.append(data, start, length);
+    return length > 0 || field.keepsZero;
+  }
+
+  private void writeTag(JsonField field, int wireType) {
+    writeVarint(((long) field.number << 3) | wireType);
+  }
+
+  private void writeVarint(long value) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      output.append((char) ((rest & 0x7f) | 0x80));
     }
-    if (field.getRealContainingOneof() != null && message.hasOneof(field.getContainingOneof())) {
-      throw new InvalidFieldException(
-          "'%s' excludes '%s'"
-              .formatted(
-                  field.getName(),
-                  message.getOneofFieldDescriptor(field.getContainingOneof()).getName()));
+    output.append((char) rest);
+  }
+
+  private ByteBuffer decodeBase64(JsonField field, byte[] text, int start, int end)
+      throws InvalidFieldException {
+    boolean isUrlSafe = false;
+    for (int index = start; mayBeUrlSafe && index < end; index++) {
+      isUrlSafe |= text[index] == '-' || text[index] == '_';
+    }
+    try {
+      return (isUrlSafe ? Base64.getUrlDecoder() : Base64.getDecoder())
+          .decode(ByteBuffer.wrap(text, start, end - start));
+    } catch (IllegalArgumentException exception) {
+      if (mayBeUrlSafe) {
+        throw new InvalidFieldException("'" + field.getName() + "' must be base64");
+      }
+      // An exception for each of a batch's values would cost more than a search of them.
+      mayBeUrlSafe = true;
+      return decodeBase64(field, text, start, end);
     }
   }
 
-  static Object parseScalar(FieldDescriptor field, String text) throws InvalidFieldException {
+  private static long parseNumber(FieldDescriptor field, String text) throws InvalidFieldException {
     return switch (field.getType()) {
-      case STRING -> checkText(field, text);
-      case BYTES -> parseBase64(field, text);
-      case UINT32 -> (Object) checkZero(field, (int) parseUnsigned(field, text, Integer.SIZE));
-      case UINT64 -> (Object) parseUnsigned(field, text, Long.SIZE);
-      case ENUM -> parseEnum(field, text);
+      case UINT32 -> checkZero(field, parseUnsigned(field, text, Integer.SIZE));
+      case UINT64 -> parseUnsigned(field, text, Long.SIZE);
+      case ENUM -> parseEnum(field, text).getNumber();
       case BOOL -> {
         if (!text.equals("true") && !text.equals("false")) {
           throw new InvalidFieldException(field, "true or false", text);
         }
-        yield text.equals("true");
+        yield text.equals("true") ? 1 : 0;
       }
       case MESSAGE -> throw new InvalidFieldException(field, "a JSON object", text);
       default -> throw new IllegalStateException(field + " has the type " + field.getType());
     };
   }
 
-  private static int checkZero(FieldDescriptor field, int value) throws InvalidFieldException {
+  private static long checkZero(FieldDescriptor field, long value) throws InvalidFieldException {
     // It has no presence, so after parsing its zero is indistinguishable from the default.
     if (value == 0 && field.getName().equals(RequestParser.TIMEOUT_PARAMETER)) {
       throw new InvalidFieldException(ZeroFields.describeRefusal(field.getName()));
     }
     return value;
-  }
-
-  /** An unpaired surrogate would be stored as '?', which would map two keys to one. */
-  private static String checkText(FieldDescriptor field, String text) throws InvalidFieldException {
-    try {
-      var _ = Utf8.encodedLength(text);
-      return text;
-    } catch (IllegalArgumentException exception) {
-      throw new InvalidFieldException("'" + field.getName() + "' has an unpaired surrogate");
-    }
-  }
-
-  private static ByteString parseBase64(FieldDescriptor field, String text)
-      throws InvalidFieldException {
-    boolean isUrlSafe = text.indexOf('-') >= 0 || text.indexOf('_') >= 0;
-    try {
-      return UnsafeByteOperations.unsafeWrap(
-          (isUrlSafe ? Base64.getUrlDecoder() : Base64.getDecoder()).decode(text));
-    } catch (IllegalArgumentException exception) {
-      throw new InvalidFieldException("'" + field.getName() + "' must be base64");
-    }
   }
 
   private static long parseUnsigned(FieldDescriptor field, String text, int bitCount)
@@ -158,14 +181,5 @@ final class FieldValues {
       throw new InvalidFieldException(field, "one of " + field.getEnumType().getValues(), text);
     }
     return value;
-  }
-
-  private static Map<String, FieldDescriptor> indexFields(Descriptor type) {
-    Map<String, FieldDescriptor> fields = new HashMap<>();
-    for (FieldDescriptor field : type.getFields()) {
-      fields.put(field.getName(), field);
-      fields.put(field.getJsonName(), field);
-    }
-    return fields;
   }
 }

@@ -9,7 +9,6 @@ import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Authenticator;
 import dev.wayline.server.security.RefusedException;
-import dev.wayline.server.security.Tls;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -47,19 +46,13 @@ public final class HttpApi {
 
   public void serveConnection(ClientConnection connection, Gateway gateway) {
     Channel channel = connection.getChannel();
-    boolean hasCertificate = Tls.hasVerifiedCertificate(channel);
+    ConnectionCaller caller = new ConnectionCaller(authenticator, connection);
     HttpConnection handler =
-        new HttpConnection(
-            connection, gateway, call -> handleCall(call, connection, hasCertificate));
-    channel
-        .pipeline()
-        .addLast(
-            new AccountedRequestDecoder(connection, DECODER_CONFIG),
-            handler.createEncoder(),
-            handler);
+        new HttpConnection(connection, gateway, call -> handleCall(call, connection, caller));
+    channel.pipeline().addLast(new AccountedRequestDecoder(connection, DECODER_CONFIG), handler);
   }
 
-  private void handleCall(HttpCall call, ClientConnection connection, boolean hasCertificate) {
+  private void handleCall(HttpCall call, ClientConnection connection, ConnectionCaller identity) {
     HttpRequest request = call.getRequest();
     try {
       checkSyntax(request);
@@ -72,10 +65,7 @@ public final class HttpApi {
       }
       originPolicy.checkRequest(request.headers());
       Caller caller =
-          new Caller(
-              authenticator.authenticateCaller(
-                  request.headers().get(HttpHeaderNames.AUTHORIZATION), hasCertificate),
-              connection);
+          identity.authenticateCaller(request.headers().get(HttpHeaderNames.AUTHORIZATION));
       if (!operatorEndpoints.serveAuthenticated(call, target.path(), caller)) {
         startOperation(call, target, caller);
       }

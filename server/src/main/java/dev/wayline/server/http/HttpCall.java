@@ -1,5 +1,7 @@
 package dev.wayline.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
@@ -12,19 +14,15 @@ import dev.wayline.server.gateway.Gateway;
 import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.SendBuffer;
 import dev.wayline.server.gateway.StallTimer;
+import dev.wayline.transport.ByteBuilder;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -125,8 +123,7 @@ final class HttpCall {
     bodyConsumer = consumer;
     if (HttpUtil.is100ContinueExpected(request)) {
       var _ =
-          channel.writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+          channel.writeAndFlush(Unpooled.copiedBuffer("HTTP/1.1 100 Continue\r\n\r\n", US_ASCII));
     }
     readTimer.start();
   }
@@ -162,33 +159,32 @@ final class HttpCall {
   }
 
   void sendResult(Operation operation, Response response) {
-    sendResponse(HttpResponses.createResult(operation, response));
+    sendResponse(HttpReply.createResult(operation, response));
   }
 
   void sendFailure(Failure failure) {
-    sendResponse(HttpResponses.createFailure(failure));
+    sendResponse(HttpReply.createFailure(failure));
   }
 
   /** Sends a whole response, unless one has been sent. */
-  void sendResponse(FullHttpResponse response) {
-    ByteBuf body = response.content();
-    if (!startResponse(response)) {
-      body.release();
-    } else if (body.readableBytes() <= SendBuffer.SLICE_BYTES) {
-      sendBuffer.writeBytes(body, _ -> writeMessage(response, this::endResponse));
+  void sendResponse(HttpReply reply) {
+    ByteBuf bytes = startResponse(reply);
+    if (bytes == null) {
+      return;
+    }
+    if (bytes.readableBytes() <= SendBuffer.SLICE_BYTES) {
+      sendBuffer.writeBytes(bytes, whole -> writeMessage(whole, this::endResponse));
     } else {
-      var _ =
-          channel.write(
-              new DefaultHttpResponse(HttpVersion.HTTP_1_1, response.status(), response.headers()));
-      sendBuffer.writeBytes(body, slice -> channel.write(new DefaultHttpContent(slice)));
+      sendBuffer.writeBytes(bytes, channel::write);
       sendEnd();
     }
   }
 
   /** Starts a streamed response, which {@link #sendContent} and {@link #sendEnd} continue. */
-  void sendHeaders(HttpResponse response) {
-    if (startResponse(response)) {
-      var _ = channel.write(response);
+  void sendHeaders(HttpReply reply) {
+    ByteBuf head = startResponse(reply);
+    if (head != null) {
+      var _ = channel.write(head);
     }
   }
 
@@ -198,7 +194,7 @@ final class HttpCall {
     writeTimer.start();
     var _ =
         writeMessage(
-            new DefaultHttpContent(copy),
+            copy,
             () -> {
               writeTimer.stop(byteCount);
               onSent.run();
@@ -206,7 +202,7 @@ final class HttpCall {
   }
 
   void sendEnd() {
-    var _ = writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, this::endResponse);
+    var _ = writeMessage(Unpooled.EMPTY_BUFFER, this::endResponse);
   }
 
   void closeConnection() {
@@ -225,9 +221,10 @@ final class HttpCall {
     gateway.endActivity(connection);
   }
 
-  private boolean startResponse(HttpResponse response) {
+  /** Returns the bytes of {@code reply}, or null if it must not be sent. */
+  private @Nullable ByteBuf startResponse(HttpReply reply) {
     if (responseHasStarted || released) {
-      return false;
+      return null;
     }
     responseHasStarted = true;
     abortBody();
@@ -238,19 +235,20 @@ final class HttpCall {
     }
     float shedFraction = gateway.getShedFraction();
     if (shedFraction > 0) {
-      response.headers().set(ClientConnection.SHED_FRACTION_HEADER, shedFraction);
+      reply = reply.withHeader(ClientConnection.SHED_FRACTION_HEADER, shedFraction);
       connection.retireIfShed(shedFraction);
     }
     keepAlive &= !gateway.isDraining() && !connection.isRetired();
-    HttpUtil.setKeepAlive(
-        response.headers(),
-        keepAlive ? request.protocolVersion() : HttpVersion.HTTP_1_1,
-        keepAlive);
-    HttpResponses.markDirectRefusal(response, keepAlive);
-    return true;
+    ByteBuilder head = reply.encodeHead(keepAlive, request.protocolVersion().isKeepAliveDefault());
+    ByteString body = request.method().equals(HttpMethod.HEAD) ? ByteString.EMPTY : reply.body();
+    int byteCount = head.getLength() + body.size();
+    ByteBuf bytes =
+        channel.alloc().ioBuffer(byteCount).writeBytes(head.getArray(), 0, head.getLength());
+    body.copyTo(bytes.nioBuffer(head.getLength(), body.size()));
+    return bytes.writerIndex(byteCount);
   }
 
-  private ChannelFuture writeMessage(HttpContent message, Runnable onSent) {
+  private ChannelFuture writeMessage(ByteBuf message, Runnable onSent) {
     return channel
         .writeAndFlush(message)
         .addListener(

@@ -11,10 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -83,17 +80,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     DrainListener onDrain = () -> connection.setIdleTimeoutMillis(DRAINING_IDLE_TIMEOUT_MILLIS);
     gateway.addDrainListener(onDrain);
     connection.getChannel().closeFuture().addListener(_ -> gateway.removeDrainListener(onDrain));
-  }
-
-  /** Returns an encoder that omits the body of a response to HEAD. */
-  HttpResponseEncoder createEncoder() {
-    return new HttpResponseEncoder() {
-      @Override
-      protected boolean isContentAlwaysEmpty(HttpResponse response) {
-        return (call != null && call.getRequest().method().equals(HttpMethod.HEAD))
-            || super.isContentAlwaysEmpty(response);
-      }
-    };
   }
 
   @Override

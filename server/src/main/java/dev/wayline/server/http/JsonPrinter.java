@@ -1,139 +1,108 @@
 package dev.wayline.server.http;
 
-import static com.google.common.collect.ImmutableList.toImmutableList;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
-import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufOutputStream;
+import dev.wayline.transport.ByteBuilder;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Prints messages by the proto3 JSON mapping, with their original field names and zero values. It
  * translates a message's binary encoding, whose fields are in the order of their numbers, because
- * reading each field by reflection costs more. See journal/measurements/transport-cpu.md.
+ * reading each field by reflection costs more. See journal/decisions/json-transcoding.md.
  */
 public final class JsonPrinter {
-  private static final JsonFactory FACTORY = new JsonFactory();
-  private static final Map<Descriptor, ImmutableList<Field>> FIELDS_BY_TYPE =
-      new ConcurrentHashMap<>();
-
   private final byte[] encoding;
   private final CodedInputStream input;
-  private final JsonGenerator output;
+  private final ByteBuilder output;
 
-  /**
-   * How one field is printed.
-   *
-   * @param zeroValue the JSON of the field when the encoding omits it, or null to omit it too
-   * @param children the fields of its message or map entry
-   */
-  private record Field(
-      FieldDescriptor descriptor,
-      int number,
-      FieldDescriptor.Type type,
-      boolean isRepeated,
-      SerializedString name,
-      @Nullable SerializedString zeroValue,
-      ImmutableList<Field> children) {}
-
-  private JsonPrinter(byte[] encoding, JsonGenerator output) {
+  private JsonPrinter(byte[] encoding) {
     this.encoding = encoding;
     this.input = CodedInputStream.newInstance(encoding);
-    this.output = output;
+    this.output = new ByteBuilder(encoding.length / 3 * 5 + 384);
   }
 
-  public static ByteBuf printMessage(Message message) {
-    byte[] encoding = message.toByteArray();
-    ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer(encoding.length / 3 * 5 + 512);
-    try (JsonGenerator output =
-        FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(buffer))) {
-      new JsonPrinter(encoding, output)
-          .writeMessage(
-              FIELDS_BY_TYPE.computeIfAbsent(
-                  message.getDescriptorForType(), JsonPrinter::listFields),
-              encoding.length);
-      output.writeRaw('\n');
+  public static ByteString printMessage(Message message) {
+    JsonPrinter printer = new JsonPrinter(message.toByteArray());
+    try {
+      printer.writeMessage(
+          JsonField.listFields(message.getDescriptorForType()), printer.encoding.length);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return buffer;
+    ByteBuilder json = printer.output.append('\n');
+    return UnsafeByteOperations.unsafeWrap(json.getArray(), 0, json.getLength());
   }
 
-  private void writeMessage(List<Field> fields, int byteCount) throws IOException {
+  private void writeMessage(JsonField[] fields, int byteCount) throws IOException {
     int outerLimit = input.pushLimit(byteCount);
-    output.writeStartObject();
+    output.append('{');
     input.readTag();
-    for (Field field : fields) {
+    for (JsonField field : fields) {
       if (isAtField(field)) {
-        output.writeFieldName(field.name);
+        output.append(field.prefix);
         writeField(field);
       } else if (field.zeroValue != null) {
-        output.writeFieldName(field.name);
-        output.writeRawValue(field.zeroValue);
+        output.append(field.prefix).append(field.zeroValue).append(',');
       }
     }
-    output.writeEndObject();
+    writeCloser('}');
     // Unknown fields, which a newer server may have added, come last.
     input.skipRawBytes(input.getBytesUntilLimit());
     input.popLimit(outerLimit);
   }
 
-  private boolean isAtField(Field field) {
+  private boolean isAtField(JsonField field) {
     return WireFormat.getTagFieldNumber(input.getLastTag()) == field.number;
   }
 
-  /** Prints all values of {@code field}, and reads the tag after them. */
-  private void writeField(Field field) throws IOException {
+  /** Prints all values of {@code field} and a comma, and reads the tag after them. */
+  private void writeField(JsonField field) throws IOException {
     if (!field.isRepeated) {
       writeValue(field);
       input.readTag();
-    } else if (field.descriptor.isMapField()) {
-      output.writeStartObject();
-      for (; isAtField(field); input.readTag()) {
-        writeMapEntry(field.children.getLast());
+      return;
+    }
+    output.append(field.isMap ? '{' : '[');
+    for (; isAtField(field); input.readTag()) {
+      if (field.isMap) {
+        writeMapEntry(field.children[1]);
+      } else if (field.isPacked) {
+        writePackedValues(field);
+      } else {
+        writeValue(field);
       }
-      output.writeEndObject();
+    }
+    writeCloser(field.isMap ? '}' : ']');
+    output.append(',');
+  }
+
+  /** Replaces the comma after the last element, if there is one. */
+  private void writeCloser(char closer) {
+    int lastIndex = output.getLength() - 1;
+    if (output.getArray()[lastIndex] == ',') {
+      output.getArray()[lastIndex] = (byte) closer;
     } else {
-      output.writeStartArray();
-      for (; isAtField(field); input.readTag()) {
-        if (field.descriptor.isPacked()) {
-          writePackedValues(field);
-        } else {
-          writeValue(field);
-        }
-      }
-      output.writeEndArray();
+      output.append(closer);
     }
   }
 
   /** An entry's encoding always has its key and its value, even if they are empty. */
-  private void writeMapEntry(Field valueField) throws IOException {
+  private void writeMapEntry(JsonField valueField) throws IOException {
     input.readRawVarint32();
     input.readTag();
-    output.writeFieldName(input.readString());
+    writeString();
+    output.append(':');
     input.readTag();
     writeValue(valueField);
   }
 
-  private void writePackedValues(Field field) throws IOException {
+  private void writePackedValues(JsonField field) throws IOException {
     int outerLimit = input.pushLimit(input.readRawVarint32());
     while (!input.isAtEnd()) {
       writeValue(field);
@@ -141,69 +110,62 @@ public final class JsonPrinter {
     input.popLimit(outerLimit);
   }
 
-  private void writeValue(Field field) throws IOException {
+  /** Prints one value and a comma. */
+  private void writeValue(JsonField field) throws IOException {
     switch (field.type) {
       case MESSAGE -> writeMessage(field.children, input.readRawVarint32());
-      case BOOL -> output.writeBoolean(input.readBool());
-      case UINT32 -> output.writeNumber(Integer.toUnsignedLong(input.readUInt32()));
-      case UINT64 -> output.writeString(Long.toUnsignedString(input.readUInt64()));
+      case BOOL -> output.append(Boolean.toString(input.readBool()));
+      case UINT32 -> output.append(Long.toString(Integer.toUnsignedLong(input.readUInt32())));
+      case UINT64 -> writeQuoted(Long.toUnsignedString(input.readUInt64()));
       case ENUM ->
-          output.writeString(
+          writeQuoted(
               field
                   .descriptor
                   .getEnumType()
                   .findValueByNumberCreatingIfUnknown(input.readEnum())
                   .getName());
-      case STRING -> {
-        int byteCount = input.readRawVarint32();
-        output.writeUTF8String(encoding, skipValue(byteCount), byteCount);
-      }
+      case STRING -> writeString();
       case BYTES -> {
         int byteCount = input.readRawVarint32();
         byte[] text =
             Base64.getEncoder()
                 .encode(ByteBuffer.wrap(encoding, skipValue(byteCount), byteCount))
                 .array();
-        output.writeRawUTF8String(text, 0, text.length);
+        output.append('"').append(text, 0, text.length).append('"');
       }
       default -> throw new IllegalStateException(field.descriptor + " has the type " + field.type);
     }
+    output.append(',');
+  }
+
+  private void writeQuoted(String asciiText) {
+    output.append('"').append(asciiText).append('"');
+  }
+
+  private void writeString() throws IOException {
+    int byteCount = input.readRawVarint32();
+    int start = skipValue(byteCount);
+    int end = start + byteCount;
+    output.append('"');
+    while (start < end) {
+      int special = JsonText.findSpecialByte(encoding, start, end);
+      output.append(encoding, start, special - start);
+      if (special < end) {
+        int index = JsonText.ESCAPED_CHARACTERS.indexOf(encoding[special]);
+        if (index >= 0) {
+          output.append('\\').append(JsonText.ESCAPE_LETTERS.charAt(index));
+        } else {
+          output.append("\\u00").appendHex(encoding[special]);
+        }
+      }
+      start = special + 1;
+    }
+    output.append('"');
   }
 
   /** Passes over {@code byteCount} bytes, and returns their offset in {@link #encoding}. */
   private int skipValue(int byteCount) throws IOException {
     input.skipRawBytes(byteCount);
     return input.getTotalBytesRead() - byteCount;
-  }
-
-  private static ImmutableList<Field> listFields(Descriptor type) {
-    return type.getFields().stream()
-        .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))
-        .map(JsonPrinter::describeField)
-        .collect(toImmutableList());
-  }
-
-  private static Field describeField(FieldDescriptor field) {
-    return new Field(
-        field,
-        field.getNumber(),
-        field.getType(),
-        field.isRepeated(),
-        new SerializedString(field.getName()),
-        field.hasPresence() ? null : new SerializedString(formatZeroValue(field)),
-        field.getType() == FieldDescriptor.Type.MESSAGE
-            ? listFields(field.getMessageType())
-            : ImmutableList.of());
-  }
-
-  private static String formatZeroValue(FieldDescriptor field) {
-    if (field.isRepeated()) {
-      return field.isMapField() ? "{}" : "[]";
-    }
-    return switch (field.getType()) {
-      case STRING, BYTES -> "\"\"";
-      case UINT64, ENUM -> "\"" + field.getDefaultValue() + '"';
-      default -> field.getDefaultValue().toString();
-    };
   }
 }

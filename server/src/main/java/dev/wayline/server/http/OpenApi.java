@@ -20,7 +20,7 @@ import java.util.TreeMap;
 final class OpenApi {
   private static final ImmutableMap<String, Object> RAW_CONTENT =
       ImmutableMap.of(
-          HttpResponses.BYTES,
+          HttpReply.BYTES,
           ImmutableMap.of("schema", ImmutableMap.of("type", "string", "format", "binary")));
 
   private final Map<String, Object> schemas = new TreeMap<>();
@@ -111,7 +111,7 @@ final class OpenApi {
   private static Object describeDownload() {
     Object header = ImmutableMap.of("schema", ImmutableMap.of("type", "string"));
     Object headers =
-        ImmutableMap.of(HttpResponses.VERSION_HEADER, header, HttpResponses.SHA256_HEADER, header);
+        ImmutableMap.of(HttpReply.VERSION_HEADER, header, HttpReply.SHA256_HEADER, header);
     return ImmutableMap.of("description", "The state", "headers", headers, "content", RAW_CONTENT);
   }
 
@@ -120,7 +120,7 @@ final class OpenApi {
   }
 
   private Object describeJsonContent(Descriptor type) {
-    return ImmutableMap.of(HttpResponses.JSON, ImmutableMap.of("schema", describeMessage(type)));
+    return ImmutableMap.of(HttpReply.JSON, ImmutableMap.of("schema", describeMessage(type)));
   }
 
   /** Adds {@code type} to the schemas, and returns a reference to it. */

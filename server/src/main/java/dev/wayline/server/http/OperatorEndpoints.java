@@ -1,9 +1,8 @@
 package dev.wayline.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.FailureCode;
@@ -12,8 +11,6 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.server.gateway.Caller;
 import dev.wayline.server.metrics.Metrics;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,10 +61,9 @@ final class OperatorEndpoints {
               FailureCode.UNAVAILABLE,
               "The server is starting, is shutting down, or cannot reach the store."));
     } else {
-      FullHttpResponse response =
-          HttpResponses.createSuccess(content.contentType(), content.body().toByteArray());
-      response.headers().set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
-      call.sendResponse(response);
+      call.sendResponse(
+          HttpReply.createSuccess(content.contentType(), content.body())
+              .withHeader("content-security-policy", CONTENT_SECURITY_POLICY));
     }
     return true;
   }
@@ -90,19 +86,20 @@ final class OperatorEndpoints {
     if (path.equals("/openapi.json") && isRead(call)) {
       call.computeOffLoop(
           () ->
-              HttpResponses.createSuccess(
-                  HttpResponses.JSON, OpenApi.generateJson().getBytes(UTF_8)),
+              HttpReply.createSuccess(
+                  HttpReply.JSON, ByteString.copyFromUtf8(OpenApi.generateJson())),
           call::sendResponse);
       return true;
     }
     return false;
   }
 
-  private FullHttpResponse createMetricsResponse(ClusterStatus status) {
+  private HttpReply createMetricsResponse(ClusterStatus status) {
     ServerStatus server =
         status.getServersCount() == 0 ? ServerStatus.getDefaultInstance() : status.getServers(0);
-    return HttpResponses.createSuccess(
-        Metrics.CONTENT_TYPE, metrics.formatMetrics(server, readiness.getAsBoolean()));
+    return HttpReply.createSuccess(
+        Metrics.CONTENT_TYPE,
+        UnsafeByteOperations.unsafeWrap(metrics.formatMetrics(server, readiness.getAsBoolean())));
   }
 
   private static boolean isRead(HttpCall call) {

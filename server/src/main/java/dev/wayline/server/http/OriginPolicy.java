@@ -6,6 +6,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.security.RefusedException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 
 /**
  * Refuses requests that a browser sends for a page of another origin. Bodies need no content type,
@@ -15,6 +16,8 @@ import io.netty.handler.codec.http.HttpHeaders;
  *     a foreign page same-origin, which matters where loopback is the only protection.
  */
 record OriginPolicy(boolean requiresLocalHost) {
+  private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
+
   void checkRequest(HttpHeaders headers) throws RefusedException {
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
     if (requiresLocalHost && !isLocalHost(host)) {
@@ -25,7 +28,7 @@ record OriginPolicy(boolean requiresLocalHost) {
               + "' is refused by a server without authentication. Use localhost or an IP address.");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
-    String site = headers.get("sec-fetch-site", "none");
+    String site = headers.get(FETCH_SITE, "none");
     boolean originMatches =
         origin == null
             || origin.equalsIgnoreCase("http://" + host)

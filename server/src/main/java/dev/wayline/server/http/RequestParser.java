@@ -1,131 +1,117 @@
 package dev.wayline.server.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParseException;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.google.common.base.Utf8;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.Descriptor;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.http.FieldValues.InvalidFieldException;
 import dev.wayline.server.security.RefusedException;
-import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import dev.wayline.transport.ByteBuilder;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns an HTTP request's body, query and path into a {@link Request}. It reads JSON in one pass,
- * builds no tree, and reserves memory as the values come.
+ * Turns an HTTP request's body, query and path into a {@link Request}. It translates them in one
+ * pass to the binary encoding, which the generated parser reads, so it needs no tree and no
+ * reflection. It reserves memory as the values come. See journal/decisions/json-transcoding.md.
  */
 final class RequestParser {
   static final String TIMEOUT_PARAMETER = "timeout_ms";
 
   /** Above the base64 of the largest value, so that the core can name the limit of most values. */
-  private static final int MAX_STRING_LENGTH = Limits.MAX_UNSTREAMED_STATE_BYTES * 3 / 2;
+  private static final int MAX_STRING_BYTES = Limits.MAX_UNSTREAMED_STATE_BYTES * 3 / 2;
 
   private static final int FIELDS_PER_RESERVATION = 16;
-  private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
+  private static final byte[] NO_BODY = {};
   private static final FieldDescriptor REDRIVE_IDS =
       RedriveQueueRequest.getDescriptor()
           .findFieldByNumber(RedriveQueueRequest.MESSAGE_IDS_FIELD_NUMBER);
-  private static final JsonFactory FACTORY =
-      new JsonFactoryBuilder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxStringLength(MAX_STRING_LENGTH)
-                  .maxNameLength(Limits.MAX_KEY_BYTES)
-                  .build())
-          .build();
+  private static final JsonField TIMEOUT =
+      new JsonField(Request.getDescriptor().findFieldByName(TIMEOUT_PARAMETER));
 
-  private final JsonParser input;
-  private final byte[] body;
-  private final RequestMemory memory;
+  /** By the index of the field in {@link Request}. */
+  private static final JsonField[] REQUEST_FIELDS =
+      Request.getDescriptor().getFields().stream().map(JsonField::new).toArray(JsonField[]::new);
+
+  private final JsonField operation;
+  private final Map.@Nullable Entry<String, String> pathField;
+  private final JsonReader input;
+  private final ByteBuilder output;
+  private final FieldValues values;
+  private final @Nullable RequestMemory memory;
   private final int reservedBytes;
   private int fieldCount;
-  private boolean hasOnlyPlainBase64 = true;
 
-  private RequestParser(JsonParser input, byte[] body, RequestMemory memory) {
-    this.input = input;
-    this.body = body;
+  private RequestParser(
+      Operation operation, RequestTarget target, byte[] body, @Nullable RequestMemory memory) {
+    this.operation = REQUEST_FIELDS[operation.requestField().getIndex()];
+    this.pathField = target.pathField();
+    this.input = new JsonReader(body);
+    this.output = new ByteBuilder(body.length + 64);
+    this.values = new FieldValues(output);
     this.memory = memory;
-    // The string that is being read also exists as UTF-16.
-    this.reservedBytes = body.length + Math.min(body.length, MAX_STRING_LENGTH);
+    // The value that is being read also exists without its escapes or its base64.
+    this.reservedBytes = body.length + Math.min(body.length, MAX_STRING_BYTES);
   }
 
   /** Combines the fields of {@code body}, which may be empty, with those of the URI. */
   static Request parseRequest(
-      Operation operation, RequestTarget target, byte[] body, RequestMemory memory)
+      Operation operation, RequestTarget target, byte[] body, @Nullable RequestMemory memory)
       throws RefusedException {
-    Message.Builder message = operation.requestPrototype().newBuilderForType();
-    if (body.length > 0) {
-      boolean hasMark = UnsafeByteOperations.unsafeWrap(body).startsWith(BYTE_ORDER_MARK);
-      mergeBody(
-          hasMark ? Arrays.copyOfRange(body, BYTE_ORDER_MARK.size(), body.length) : body,
-          message,
-          memory);
-    }
-    return mergeTarget(operation, target, message);
+    return new RequestParser(operation, target, body, memory)
+        .translateRequest(body.length > 0, target.parameters());
   }
 
   static Request parseTarget(Operation operation, RequestTarget target) throws RefusedException {
-    return mergeTarget(operation, target, operation.requestPrototype().newBuilderForType());
+    return parseRequest(operation, target, NO_BODY, null);
   }
 
-  private static Request mergeTarget(
-      Operation operation, RequestTarget target, Message.Builder message) throws RefusedException {
-    Request.Builder request = Request.newBuilder();
-    for (Map.Entry<String, String> parameter : target.parameters().entrySet()) {
-      String name = parameter.getKey();
-      mergeParameter(
-          name, parameter.getValue(), name.equals(TIMEOUT_PARAMETER) ? request : message);
-    }
-    Map.Entry<String, String> pathField = target.pathField();
-    if (pathField != null) {
-      FieldDescriptor field = message.getDescriptorForType().findFieldByName(pathField.getKey());
-      if (message.hasField(field) && !message.getField(field).equals(pathField.getValue())) {
-        throw new RefusedException(
-            FailureCode.INVALID_ARGUMENT,
-            "The field '%1$s' differs from the %1$s in the path. Omit the field."
-                .formatted(field.getName()));
-      }
-      message.setField(field, pathField.getValue());
-    }
-    return request.setField(operation.requestField(), message.build()).build();
-  }
-
-  private static void mergeParameter(String name, String text, Message.Builder message)
+  private Request translateRequest(boolean hasBody, Map<String, String> parameters)
       throws RefusedException {
+    int lengthOffset = values.startMessage(operation);
+    long setMask = hasBody ? translateBody() : 0;
+    for (Map.Entry<String, String> parameter : parameters.entrySet()) {
+      if (!parameter.getKey().equals(TIMEOUT_PARAMETER)) {
+        setMask |= translateParameter(parameter.getKey(), parameter.getValue(), setMask);
+      }
+    }
+    if (pathField != null) {
+      // Any earlier value is empty or the same.
+      var _ = translateParameter(pathField.getKey(), pathField.getValue(), 0);
+    }
+    values.endMessage(lengthOffset);
+    String timeout = parameters.get(TIMEOUT_PARAMETER);
+    if (timeout != null) {
+      var _ = translateParameter(TIMEOUT_PARAMETER, timeout, 0);
+    }
+    return Envelope.parseVerified(
+        UnsafeByteOperations.unsafeWrap(output.getArray(), 0, output.getLength()),
+        Request.parser());
+  }
+
+  /** Returns the field's mask if it is now set. */
+  private long translateParameter(String name, String value, long setMask) throws RefusedException {
     try {
-      FieldDescriptor field = FieldValues.findField(message.getDescriptorForType(), name);
-      FieldValues.checkUnset(message, field);
-      if (field.isRepeated()) {
+      byte[] nameBytes = name.getBytes(UTF_8);
+      JsonField field =
+          name.equals(TIMEOUT_PARAMETER)
+              ? TIMEOUT
+              : findUnsetField(operation, nameBytes, 0, nameBytes.length, setMask);
+      if (field.isRepeated) {
         throw new InvalidFieldException("it has several values, so it belongs in the body");
       }
-      message.setField(field, FieldValues.parseScalar(field, text));
+      byte[] text = value.getBytes(UTF_8);
+      checkPathField(field, text, 0, text.length);
+      return values.writeScalar(field, text, 0, text.length) ? field.mask : 0;
     } catch (InvalidFieldException exception) {
       throw new RefusedException(
           FailureCode.INVALID_ARGUMENT,
@@ -134,151 +120,144 @@ final class RequestParser {
     }
   }
 
-  private static void mergeBody(byte[] body, Message.Builder message, RequestMemory memory)
-      throws RefusedException {
-    // Jackson accepts overlong encodings.
-    if (!Utf8.isWellFormed(body)) {
-      throw new RefusedException(FailureCode.INVALID_ARGUMENT, "The body is not valid UTF-8.");
-    }
-    try (JsonParser input = FACTORY.createParser(body)) {
-      if (input.nextToken() != JsonToken.START_OBJECT) {
+  /** Returns the mask of the fields that are set. */
+  private long translateBody() throws RefusedException {
+    try {
+      if (!input.trySkip('{')) {
+        var _ = input.tryReadScalar();
         throw new InvalidFieldException("it must be a JSON object");
       }
-      new RequestParser(input, body, memory).readFields(message);
-      if (input.nextToken() != null) {
-        throw new JsonParseException(input, "text follows the object");
-      }
+      long setMask = translateFields(operation);
+      input.checkEnd();
+      return setMask;
     } catch (InvalidFieldException exception) {
       throw new RefusedException(
           FailureCode.INVALID_ARGUMENT, "Cannot parse the body: " + exception.getMessage() + ".");
-    } catch (StreamConstraintsException exception) {
-      throw new RefusedException(
-          FailureCode.TOO_LARGE, "The body has a name or a value that is longer than any field's.");
-    } catch (IOException exception) {
-      JsonLocation location =
-          exception instanceof JsonProcessingException error ? error.getLocation() : null;
-      String position =
-          location == null
-              ? ""
-              : " at line " + location.getLineNr() + " column " + location.getColumnNr();
-      throw new RefusedException(
-          FailureCode.INVALID_ARGUMENT, "The body is not valid JSON" + position + ".");
     }
   }
 
-  private void readFields(Message.Builder message)
-      throws IOException, InvalidFieldException, RefusedException {
-    Descriptor type = message.getDescriptorForType();
-    long seenMask = 0;
-    for (String name = input.nextFieldName(); name != null; name = input.nextFieldName()) {
-      FieldDescriptor field = FieldValues.findField(type, name);
-      long conflictMask = FieldValues.getConflictMask(field);
-      // checkUnset uses reflection, which would be a fifth of the time of parsing.
-      if ((seenMask & conflictMask) != 0) {
-        FieldValues.checkUnset(message, field);
-      }
-      seenMask |= conflictMask;
-      if (input.nextToken() == JsonToken.VALUE_NULL) {
+  /** Translates the rest of an object, and returns the mask of the fields that are set. */
+  private long translateFields(JsonField message) throws InvalidFieldException, RefusedException {
+    long setMask = 0;
+    for (boolean isFirst = true; input.hasElement('}', isFirst); isFirst = false) {
+      readName();
+      JsonField field =
+          findUnsetField(message, input.text, input.textStart, input.textEnd, setMask);
+      boolean isSet = false;
+      if (input.trySkipNull()) {
         countField();
-      } else if (field.isMapField()) {
-        readMap(message, field);
-      } else if (field.isRepeated()) {
-        checkToken(field, JsonToken.START_ARRAY, "a JSON array");
-        while (input.nextToken() != JsonToken.END_ARRAY) {
-          message.addRepeatedField(field, readValue(message, field));
+      } else if (field.isMap) {
+        isSet = translateMap(field);
+      } else if (field.isRepeated) {
+        skipOpener(field, '[', "a JSON array");
+        while (input.hasElement(']', !isSet)) {
+          isSet = translateValue(field);
         }
       } else {
-        message.setField(field, readValue(message, field));
+        isSet = translateValue(field);
+        if (message.equals(operation) && field.type == FieldDescriptor.Type.STRING) {
+          checkPathField(field, input.text, input.textStart, input.textEnd);
+        }
       }
       // After parsing, an empty selection is indistinguishable from a redrive of all dead letters.
-      if (field.equals(REDRIVE_IDS) && message.getRepeatedFieldCount(field) == 0) {
+      if (!isSet && field.descriptor.equals(REDRIVE_IDS)) {
         throw new InvalidFieldException(
             "message_ids is empty; to redrive every dead letter, omit the field");
       }
+      setMask |= isSet ? field.mask : 0;
     }
+    return setMask;
   }
 
-  private void readMap(Message.Builder message, FieldDescriptor field)
-      throws IOException, InvalidFieldException, RefusedException {
-    checkToken(field, JsonToken.START_OBJECT, "a JSON object");
-    FieldDescriptor keyField = field.getMessageType().findFieldByName("key");
-    FieldDescriptor valueField = field.getMessageType().findFieldByName("value");
-    for (String name = input.nextFieldName(); name != null; name = input.nextFieldName()) {
-      input.nextToken();
-      Message.Builder entry = message.newBuilderForField(field);
-      entry.setField(keyField, FieldValues.parseScalar(keyField, name));
-      message.addRepeatedField(
-          field, entry.setField(valueField, readValue(entry, valueField)).build());
+  private boolean translateMap(JsonField field) throws InvalidFieldException, RefusedException {
+    skipOpener(field, '{', "a JSON object");
+    boolean isEmpty = true;
+    for (; input.hasElement('}', isEmpty); isEmpty = false) {
+      readName();
+      int lengthOffset = values.startMessage(field);
+      var _ = values.writeScalar(field.children[0], input.text, input.textStart, input.textEnd);
+      var _ = translateValue(field.children[1]);
+      values.endMessage(lengthOffset);
     }
+    return !isEmpty;
   }
 
-  private Object readValue(Message.Builder message, FieldDescriptor field)
-      throws IOException, InvalidFieldException, RefusedException {
+  /** Returns false if the field is still unset. */
+  private boolean translateValue(JsonField field) throws InvalidFieldException, RefusedException {
     countField();
-    if (field.getType() == FieldDescriptor.Type.MESSAGE) {
-      checkToken(field, JsonToken.START_OBJECT, "a JSON object");
-      Message.Builder child = message.newBuilderForField(field);
-      readFields(child);
-      return child.build();
+    if (field.type == FieldDescriptor.Type.MESSAGE) {
+      skipOpener(field, '{', "a JSON object");
+      int lengthOffset = values.startMessage(field);
+      var _ = translateFields(field);
+      values.endMessage(lengthOffset);
+      return true;
     }
-    if (!input.currentToken().isScalarValue() || input.hasToken(JsonToken.VALUE_NULL)) {
-      throw new InvalidFieldException(field, "a single value", input.getText());
+    if (!input.tryReadScalar()) {
+      throw new InvalidFieldException(field.descriptor, "a single value", input.getText());
     }
-    ByteString data = field.getType() == FieldDescriptor.Type.BYTES ? tryDecodeBase64() : null;
-    return data != null ? data : FieldValues.parseScalar(field, input.getText());
+    checkTextSize(MAX_STRING_BYTES);
+    return values.writeScalar(field, input.text, input.textStart, input.textEnd);
   }
 
-  /**
-   * Decodes the current string straight from {@link #body}, which saves four copies of it. Returns
-   * null unless it is standard base64 without escapes.
-   */
-  private @Nullable ByteString tryDecodeBase64() {
-    if (!hasOnlyPlainBase64 || !input.hasToken(JsonToken.VALUE_STRING)) {
-      return null;
+  private static JsonField findUnsetField(
+      JsonField message, byte[] text, int start, int end, long setMask)
+      throws InvalidFieldException {
+    JsonField field = JsonField.findField(message.children, text, start, end);
+    if (field == null) {
+      throw new InvalidFieldException(
+          "%s has no field '%s'"
+              .formatted(
+                  message.descriptor.getMessageType().getName(),
+                  RefusedException.abbreviateText(new String(text, start, end - start, UTF_8))));
     }
-    int start = (int) input.currentTokenLocation().getByteOffset() + 1;
-    int length = findQuote(start) - start;
-    if (length < 0 || length > MAX_STRING_LENGTH) {
-      return null;
+    if ((setMask & field.mask) != 0) {
+      throw new InvalidFieldException("'" + field.getName() + "' is set twice");
     }
-    try {
-      return UnsafeByteOperations.unsafeWrap(
-          Base64.getDecoder().decode(ByteBuffer.wrap(body, start, length)));
-    } catch (IllegalArgumentException exception) {
-      // An exception for each of a batch's values would cost more than the copies.
-      hasOnlyPlainBase64 = false;
-      return null;
+    if ((setMask & field.conflictMask) != 0) {
+      int otherIndex = Long.numberOfTrailingZeros(setMask & field.conflictMask);
+      FieldDescriptor other = message.descriptor.getMessageType().getFields().get(otherIndex);
+      throw new InvalidFieldException(
+          "'%s' excludes '%s'".formatted(field.getName(), other.getName()));
     }
+    return field;
   }
 
-  /**
-   * Returns the index of the first quotation mark from {@code start}, or -1. It tests 8 at once.
-   */
-  private int findQuote(int start) {
-    int index = start;
-    while (index + Long.BYTES <= body.length) {
-      long differences = (long) LONG_VIEW.get(body, index) ^ (EACH_BYTE * '"');
-      if (((differences - EACH_BYTE) & ~differences & (EACH_BYTE << 7)) != 0) {
-        break;
+  private void checkPathField(JsonField field, byte[] text, int start, int end)
+      throws RefusedException {
+    if (pathField != null && start < end && field.getName().equals(pathField.getKey())) {
+      byte[] expected = pathField.getValue().getBytes(UTF_8);
+      if (!Arrays.equals(expected, 0, expected.length, text, start, end)) {
+        throw new RefusedException(
+            FailureCode.INVALID_ARGUMENT,
+            "The field '%1$s' differs from the %1$s in the path. Omit the field."
+                .formatted(field.getName()));
       }
-      index += Long.BYTES;
     }
-    while (index < body.length && body[index] != '"') {
-      index++;
-    }
-    return index < body.length ? index : -1;
   }
 
-  private void checkToken(FieldDescriptor field, JsonToken expectedToken, String description)
-      throws IOException, InvalidFieldException {
-    if (!input.hasToken(expectedToken)) {
-      throw new InvalidFieldException(field, description, input.getText());
+  private void readName() throws InvalidFieldException, RefusedException {
+    input.readName();
+    checkTextSize(Limits.MAX_KEY_BYTES);
+  }
+
+  private void checkTextSize(int maxBytes) throws RefusedException {
+    if (input.textEnd - input.textStart > maxBytes) {
+      throw new RefusedException(
+          FailureCode.TOO_LARGE, "The body has a name or a value that is longer than any field's.");
+    }
+  }
+
+  private void skipOpener(JsonField field, char opener, String description)
+      throws InvalidFieldException, RefusedException {
+    if (!input.trySkip(opener)) {
+      var _ = input.tryReadScalar();
+      throw new InvalidFieldException(field.descriptor, description, input.getText());
     }
   }
 
   private void countField() throws RefusedException {
     if (fieldCount++ % FIELDS_PER_RESERVATION == 0) {
-      memory.reserveFor(reservedBytes, fieldCount + FIELDS_PER_RESERVATION);
+      requireNonNull(memory).reserveFor(reservedBytes, fieldCount + FIELDS_PER_RESERVATION);
     }
   }
 }

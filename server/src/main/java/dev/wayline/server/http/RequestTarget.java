@@ -3,6 +3,7 @@ package dev.wayline.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.security.RefusedException;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -62,6 +63,9 @@ record RequestTarget(
   }
 
   private static String decodeUtf8(String bytes) throws CharacterCodingException {
+    if (CharMatcher.ascii().matchesAllOf(bytes)) {
+      return bytes;
+    }
     return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))).toString();
   }
 }

@@ -60,7 +60,7 @@ final class StateTransfer {
     @Override
     public void onHeader(State header) {
       headersAreSent = true;
-      call.sendHeaders(HttpResponses.createStateHeaders(header));
+      call.sendHeaders(HttpReply.createStateHead(header));
     }
 
     @Override

@@ -4,20 +4,28 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.security.RefusedException;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Refuses the standard headers that a mutation could not ignore without changing its meaning. */
 final class UnsupportedHeaders {
+  /** These names keep their hashes. */
+  private static final List<AsciiString> CONDITIONS =
+      Stream.of("If-Match", "If-None-Match", "If-Unmodified-Since")
+          .map(AsciiString::cached)
+          .toList();
+
   private UnsupportedHeaders() {}
 
   static void checkRequest(HttpHeaders headers, Operation operation) throws RefusedException {
     if (!operation.options().getMutates()) {
       return;
     }
-    for (String name : List.of("If-Match", "If-None-Match", "If-Unmodified-Since")) {
+    for (AsciiString name : CONDITIONS) {
       if (headers.contains(name)) {
         throw createRefusal(
-            name, "For a conditional write or delete of a state, use expected_version.");
+            name.toString(), "For a conditional write or delete of a state, use expected_version.");
       }
     }
     // A JSON body that is partial or encoded does not parse, but a state may have any bytes.

@@ -10,6 +10,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.http.JsonPrinter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -51,7 +52,10 @@ final class JsonConnection extends SyntheticConnection {
     callback = onResponse;
     Operation operation =
         requireNonNull(Operation.findOperation(request.getOperationCase().getNumber()));
-    ByteBuf body = JsonPrinter.printMessage((Message) request.getField(operation.requestField()));
+    ByteBuf body =
+        Unpooled.wrappedBuffer(
+            JsonPrinter.printMessage((Message) request.getField(operation.requestField()))
+                .asReadOnlyByteBuffer());
     String path = operation.options().getPath().replace("{queue}", queue);
     FullHttpRequest httpRequest =
         new DefaultFullHttpRequest(
