@@ -59,3 +59,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A message has waited in queue {{ $labels.queue }} for over an hour."
+      - alert: WaylineRunOld
+        expr: max by (group) (wayline_group_age_seconds) > 6 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has not ended after 6 hours. Run `wayline group describe`."
+      - alert: WaylineTaskFailing
+        expr: max by (queue) (wayline_queue_failed_attempts) >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: "A message in queue {{ $labels.queue }} has failed {{ $value }} times, and is still retried."
+      - alert: WaylineQueuePaused
+        expr: max by (queue) (wayline_queue_paused) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queue {{ $labels.queue }} has messages, and is paused. `wayline queue get` shows why."

@@ -15,10 +15,11 @@ from ._errors import (
     VersionMismatchError,
     WaylineError,
 )
-from ._group import Group, GroupStatus
+from ._group import Group, GroupDescription, GroupQueueCounts, GroupState, GroupStatus
 from ._handler_process import HandlerProcessError
 from ._lease import Lease, LeaseHandle
 from ._models import (
+    AttemptRecord,
     Completion,
     FollowUp,
     KeyInfo,
@@ -43,12 +44,16 @@ from ._task import Task
 
 __all__ = [
     "AccessDeniedError",
+    "AttemptRecord",
     "Client",
     "Completion",
     "DataCorruptedError",
     "FollowUp",
     "Group",
     "GroupClosedError",
+    "GroupDescription",
+    "GroupQueueCounts",
+    "GroupState",
     "GroupStatus",
     "HandlerProcessError",
     "InvalidRequestError",

@@ -27,6 +27,7 @@ from ._locks import create_reentrant_lock
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
 from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
 from ._routing import MAX_ROUTED_WAIT, HintRouter
+from ._tracing import TraceInjector
 from ._transport import CHUNK_BYTES, FAILURE_COOLDOWN, AttemptError, Endpoint, Response
 
 # Only a resumable request is sent later than this after an attempt whose outcome is unknown.
@@ -146,6 +147,7 @@ class Caller:
 
     def __init__(self, endpoints: list[Endpoint], timeout: float, resume_timeout: float) -> None:
         self.resume_timeout = resume_timeout
+        self.trace_injector: TraceInjector | None = None
         self._endpoints = endpoints
         self._timeout = timeout
         self.is_closed = False

@@ -11,7 +11,7 @@ from . import _state
 from ._backup import Backup
 from ._caller import Caller, Request
 from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError, WaylineError
-from ._group import Group
+from ._group import Group, GroupDescription, GroupState, list_group_pages
 from ._lease import Lease, create_release
 from ._lease_backup import LeaseBackup
 from ._long_wait import LongWait
@@ -41,6 +41,7 @@ from ._protocol import (
 from ._queue import Queue
 from ._renewer import Renewer
 from ._settings import read_flag, resolve_addresses, resolve_bearer_token, resolve_tls
+from ._tracing import TraceInjector
 from ._transport import Endpoint, TlsSessions
 
 
@@ -57,6 +58,7 @@ class Client:
         timeout: float = 30,
         resume_timeout: float = DEFAULT_RESUME_TIMEOUT,
         assume_proxy: bool | None = None,
+        trace_injector: TraceInjector | None = None,
     ) -> None:
         """Connects on first use.
 
@@ -72,6 +74,9 @@ class Client:
                 of a lease or task are retried that much longer. 0 ends a lease when it lapses.
             assume_proxy: Whether a proxy that the client cannot detect may repeat requests. The
                 default follows `WAYLINE_ASSUME_PROXY`.
+            trace_injector: Puts the current trace context into a dictionary, as
+                `opentelemetry.propagate.inject` does. New messages and follow-ups get it as
+                attributes, except in an enqueue with a `request_id`, whose repeats must be equal.
         """
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
@@ -88,6 +93,7 @@ class Client:
             timeout,
             resume_timeout,
         )
+        self._caller.trace_injector = trace_injector
         # Without a token, the backup process follows the same file.
         is_file = any(path.is_file() for path in token.paths)
         settings = {
@@ -205,6 +211,21 @@ class Client:
     def get_group(self, name: str) -> Group:
         """Returns a handle for the group `name`, without a request."""
         return Group(self._caller, name)
+
+    def list_groups(
+        self,
+        prefix: str = "",
+        *,
+        state: GroupState | Iterable[GroupState] | None = None,
+        older_than: float | None = None,
+        newer_than: float | None = None,
+    ) -> Iterator[GroupDescription]:
+        """Yields the groups that start with `prefix`, in order. It reads one page at a time.
+
+        `older_than` and `newer_than` bound the seconds since a group's creation.
+        """
+        for page in list_group_pages(self._caller, prefix, state, older_than, newer_than):
+            yield from page
 
     def list_queues(self, prefix: str = "") -> dict[str, QueueSettings]:
         """Returns the settings of each queue whose name starts with `prefix`."""

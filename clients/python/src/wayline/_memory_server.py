@@ -59,6 +59,7 @@ class MemoryServer:
 
     is_closed = False
     resume_timeout = 0.0
+    trace_injector = None
 
     def __init__(self) -> None:
         self.states: dict[str, _State] = {}

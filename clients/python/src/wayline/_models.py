@@ -148,6 +148,17 @@ class Message:
 
 
 @dataclass(frozen=True)
+class AttemptRecord:
+    """One delivery of a message. `owner` names its worker, and `start_time` is a Unix time."""
+
+    attempt: int
+    owner: str
+    start_time: float
+    duration: float
+    error: str
+
+
+@dataclass(frozen=True)
 class ListedMessage:
     """A message in its queue. `error` says why its `body` and `attributes` are missing."""
 
@@ -162,6 +173,13 @@ class ListedMessage:
     age: float
     delay: float
     error: WaylineError | None
+    state: MessageState = "ready"
+    # Set in a `GroupDescription`.
+    queue: str | None = None
+    # The delivery in flight, with its running time so far.
+    running_attempt: AttemptRecord | None = None
+    # The last 5 attempts that have ended, the oldest first.
+    attempts: tuple[AttemptRecord, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -195,6 +213,9 @@ class QueueStatus:
     blocked_count: int = 0
     consumer_count: int = 0
     partition_count: int = 0
+    pause_reason: str | None = None
+    # The most failed attempts of a message that was retried in the last 10 minutes; 0 below 2.
+    recent_failed_attempts: int = 0
 
 
 def encode_message(message: bytes | NewMessage | FollowUp) -> Json:
@@ -258,8 +279,18 @@ def parse_message(fields: Json, sent_at: float) -> Message:
     )
 
 
-def parse_listed_message(fields: Json) -> ListedMessage:
-    failure = fields.get("error")
+def parse_attempt_record(fields: Json) -> AttemptRecord:
+    return AttemptRecord(
+        attempt=fields["attempt"],
+        owner=fields.get("owner", ""),
+        start_time=int(fields["start_time_ms"]) / 1000,
+        duration=int(fields.get("duration_ms", 0)) / 1000,
+        error=fields.get("error", ""),
+    )
+
+
+def parse_listed_message(fields: Json, default_state: MessageState = "ready") -> ListedMessage:
+    failure, running_attempt = fields.get("error"), fields.get("running_attempt")
     return ListedMessage(
         message_id=fields["message_id"],
         key=fields.get("key") or None,
@@ -272,6 +303,10 @@ def parse_listed_message(fields: Json) -> ListedMessage:
         age=int(fields.get("age_ms", 0)) / 1000,
         delay=int(fields.get("delay_ms", 0)) / 1000,
         error=create_error(failure["message"], failure["code"]) if failure else None,
+        state=fields.get("state", default_state),
+        queue=fields.get("queue"),
+        running_attempt=parse_attempt_record(running_attempt) if running_attempt else None,
+        attempts=tuple(map(parse_attempt_record, fields.get("attempts", ()))),
     )
 
 
@@ -332,4 +367,6 @@ def parse_queue_status(fields: Json) -> QueueStatus:
         blocked_count=int(fields.get("blocked_count", 0)),
         consumer_count=int(fields.get("consumer_count", 0)),
         partition_count=int(fields.get("partition_count", 0)),
+        pause_reason=fields.get("pause_reason"),
+        recent_failed_attempts=fields.get("recent_failed_attempts", 0),
     )

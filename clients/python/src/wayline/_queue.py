@@ -43,6 +43,7 @@ from ._request_ids import parse_partition_count
 from ._retry import DEFAULT_RETRY, RetryPolicy
 from ._task import Task
 from ._task_timer import DEFAULT_KILL_DELAY
+from ._tracing import add_trace_context
 
 
 class Queue:
@@ -103,6 +104,8 @@ class Queue:
         fields: Json = {"messages": [encode_message(message) for message in messages]}
         if not fields["messages"]:
             return []
+        if request_id is None:
+            add_trace_context(fields["messages"], self._caller.trace_injector, {})
         # The count routes the request, so it is part of the ID. `Caller` sets both for a new ID.
         fields["partition_count"] = parse_partition_count(request_id or "")
         request = Request("POST", f"{self._path}/enqueue", fields, request_id=request_id)
@@ -240,6 +243,13 @@ class Queue:
         request = Request("POST", f"{self._path}/settings", {"settings": settings})
         return parse_queue_settings(self._caller.call_json(request))
 
+    def pause(self, reason: str) -> None:
+        """Afterwards the queue delivers nothing until `resume`. It still accepts messages."""
+        self._caller.call_json(Request("POST", f"{self._path}/pause", {"reason": reason}))
+
+    def resume(self) -> None:
+        self._caller.call_json(Request("POST", f"{self._path}/resume"))
+
     def purge(self) -> int:
         """Removes every message, except tasks whose key is held, and returns their count."""
         return self._count_messages(Request("POST", f"{self._path}/purge"))
@@ -249,15 +259,24 @@ class Queue:
         return self._count_messages(Request("POST", f"{self._path}/redrive"))
 
     def list_messages(
-        self, state: MessageState = "ready", *, max_messages: int | None = 100
+        self,
+        state: MessageState = "ready",
+        *,
+        group: str | None = None,
+        key: str | None = None,
+        max_messages: int | None = 100,
     ) -> list[ListedMessage]:
-        """Returns up to `max_messages` of the messages in `state`, or all if that is None."""
+        """Returns up to `max_messages` of the messages in `state`, or all if that is None.
+
+        With `group` or `key`, it returns only the messages that have those.
+        """
         if max_messages is not None and max_messages < 1:
             raise ValueError(f"max_messages must be at least 1, not {max_messages}")
         if not state:
             raise ValueError("state must not be empty")
         page_size = min(max_messages or MAX_MESSAGE_PAGE_SIZE, MAX_MESSAGE_PAGE_SIZE)
-        return list(itertools.islice(self._iterate_messages(state, page_size), max_messages))
+        fields = {"state": state, "group": group, "key": key, "page_size": page_size}
+        return list(itertools.islice(self._iterate_messages(fields), max_messages))
 
     def redrive_messages(self, message_ids: Iterable[str]) -> list[str]:
         """Makes the dead letters among up to 1,000 `message_ids` ready, and returns their IDs."""
@@ -274,14 +293,14 @@ class Queue:
         """Like `purge`, and also removes the queue from `Client.list_queues`."""
         return self._count_messages(Request("DELETE", self._path))
 
-    def _iterate_messages(self, state: MessageState, page_size: int) -> Iterator[ListedMessage]:
-        page_token = ""
+    def _iterate_messages(self, fields: Json) -> Iterator[ListedMessage]:
         while True:
-            fields = {"state": state, "page_size": page_size, "page_token": page_token}
             page = self._caller.call_json(Request("GET", f"{self._path}/messages", fields))
-            yield from map(parse_listed_message, page.get("messages", []))
-            if not (page_token := page.get("next_page_token", "")):
+            for message in page.get("messages", []):
+                yield parse_listed_message(message, fields["state"])
+            if not page.get("next_page_token"):
                 return
+            fields["page_token"] = page["next_page_token"]
 
     def _edit_messages(self, operation: str, message_ids: Iterable[str], fields: Json) -> list[str]:
         # A redrive without IDs would take every dead letter.

@@ -73,6 +73,7 @@ class Renewer:
         self._is_suspended = False
         self._past_suspended_duration = 0.0
         self.expires_at = expires_at
+        self.is_cancelled = False  # A renewal has reported the cancel of the message's group.
         self.finalizer: weakref.finalize[[], Any] | None = None
 
     def start(self) -> None:
@@ -369,4 +370,6 @@ class Renewer:
 
     def _send_renewal(self, deadline: float) -> float:
         response, sent_at = self._caller.call_timed(replace(self._request, deadline=deadline))
-        return compute_expiry(sent_at, get_single_result(response))
+        result = get_single_result(response)
+        self.is_cancelled |= result.get("is_cancelled", False)
+        return compute_expiry(sent_at, result)

@@ -10,7 +10,7 @@ from types import TracebackType
 from . import _state
 from ._caller import Caller, Request, compute_attempt_timeout
 from ._error_text import format_error
-from ._errors import OutcomeUnknownError, WaylineError
+from ._errors import GroupClosedError, OutcomeUnknownError, WaylineError
 from ._lease import LeaseHandle
 from ._lease_backup import LeaseBackup
 from ._models import Completion, FollowUp, State, StateInfo, encode_message, parse_message
@@ -25,6 +25,7 @@ from ._protocol import (
 from ._refunds import create_refund
 from ._renewer import Renewer, logger
 from ._retry import DEFAULT_RETRY
+from ._tracing import add_trace_context
 
 # The backup process must be able to repeat a call that delivers a task, from a record of 8 KiB.
 _MAX_BYTES_WITH_NEXT = 6 << 10
@@ -71,6 +72,17 @@ class Task(LeaseHandle):
         )
         renewer = Renewer(caller, name, extension, visibility, message._deadline)
         super().__init__(caller, message.key or "", delivery, renewer, backup)
+
+    @property
+    def is_cancelled(self) -> bool:
+        """Whether a renewal has reported that the task's group was cancelled. It stays held."""
+        return self._renewer.is_cancelled
+
+    def check_valid(self) -> None:
+        """Also raises `GroupClosedError` once `is_cancelled`, as `write_state` then does."""
+        super().check_valid()
+        if self.is_cancelled:
+            raise GroupClosedError(f"the group {self.group!r} was cancelled", "GROUP_CLOSED")
 
     def read_progress(self) -> State | None:
         """Returns the key's state if an attempt of this message wrote it, else None.
@@ -158,10 +170,9 @@ class Task(LeaseHandle):
         """
         # If this call fails, an empty completion at the block's end would drop its follow-ups.
         self._needs_completion = False
-        fields: Json = {
-            "receipt": self._receipt,
-            "follow_ups": [encode_message(follow_up) for follow_up in completion.follow_ups],
-        }
+        follow_ups = [encode_message(follow_up) for follow_up in completion.follow_ups]
+        add_trace_context(follow_ups, self._caller.trace_injector, self.attributes)
+        fields: Json = {"receipt": self._receipt, "follow_ups": follow_ups}
         if self.key:
             if completion.state is not None:
                 fields |= self._prepare_checkpoint(completion.state)

@@ -39,6 +39,8 @@ class Queue(Wrapper[_queue.Queue]):
     extend = wrap_method(_queue.Queue.extend)
     get_status = wrap_method(_queue.Queue.get_status)
     configure = wrap_method(_queue.Queue.configure)
+    pause = wrap_method(_queue.Queue.pause)
+    resume = wrap_method(_queue.Queue.resume)
     purge = wrap_method(_queue.Queue.purge)
     redrive = wrap_method(_queue.Queue.redrive)
     list_messages = wrap_method(_queue.Queue.list_messages)
@@ -147,6 +149,8 @@ class Group(Wrapper[_group.Group]):
 
     create = wrap_method(_group.Group.create)
     get_status = wrap_method(_group.Group.get_status)
+    describe = wrap_method(_group.Group.describe)
+    redrive = wrap_method(_group.Group.redrive)
     close = wrap_method(_group.Group.close)
     cancel = wrap_method(_group.Group.cancel)
 
@@ -186,6 +190,20 @@ class Client(Wrapper[_client.Client]):
         while (page := await run_call(lambda: next(pages, None))) is not None:
             for key in page:
                 yield key
+
+    async def list_groups(
+        self,
+        prefix: str = "",
+        *,
+        state: _group.GroupState | Iterable[_group.GroupState] | None = None,
+        older_than: float | None = None,
+        newer_than: float | None = None,
+    ) -> AsyncIterator[_group.GroupDescription]:
+        caller = self._blocking._caller
+        pages = _group.list_group_pages(caller, prefix, state, older_than, newer_than)
+        while (page := await run_call(lambda: next(pages, None))) is not None:
+            for group in page:
+                yield group
 
     def get_queue(self, name: str) -> Queue:
         return Queue(self._blocking.get_queue(name))

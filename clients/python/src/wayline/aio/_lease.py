@@ -31,7 +31,7 @@ class _LeaseHandle(Wrapper[_Handle]):
     async def check_valid(self) -> None:
         """Waits while the lease is suspended. Raises `LeaseLostError` if it has ended."""
         renewer = self._blocking._renewer
-        if renewer.may_have_ended() or not renewer.peek_remaining():
+        if renewer.is_cancelled or renewer.may_have_ended() or not renewer.peek_remaining():
             await run_call(self._blocking.check_valid)
 
     def add_loss_callback(self, callback: Callable[[], object]) -> None:
@@ -79,6 +79,10 @@ class Task(_LeaseHandle[_task.Task]):
         self.group = blocking.group
         self.attempt = blocking.attempt
         self.last_error = blocking.last_error
+
+    @property
+    def is_cancelled(self) -> bool:
+        return self._blocking.is_cancelled
 
     read_progress = wrap_method(_task.Task.read_progress)
     download_progress = wrap_method(_task.Task.download_progress)

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import contextvars
 import functools
 import threading
 from collections.abc import Callable, Coroutine
@@ -43,6 +44,7 @@ def wrap_method(
 async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | None = None) -> _T:
     """Cancellation ends the retries and polls of `call`. `release` gets a late result."""
     cancellation = Cancellation()
+    context = contextvars.copy_context()  # It has the current span of a trace.
 
     def run_cancellably() -> _T:
         current_cancellation.set(cancellation)
@@ -50,7 +52,7 @@ async def run_call(call: Callable[[], _T], release: Callable[[_T], object] | Non
 
     result: Future[_T] = Future()
     try:
-        return await asyncio.wrap_future(start_thread(run_cancellably, result))
+        return await asyncio.wrap_future(start_thread(lambda: context.run(run_cancellably), result))
     except _INTERRUPTS:
         cancellation.cancel()
         if release:

@@ -67,6 +67,9 @@ public final class Limits {
   /** A group's status is kept this long after its end. An empty open group may be idle as long. */
   public static final int GROUP_RETENTION_MILLIS = 14 * 24 * 3_600_000;
 
+  public static final int DEFAULT_GROUP_PAGE_SIZE = 100;
+  public static final int MAX_GROUP_PAGE_SIZE = 1000;
+
   public static final int DEFAULT_KEY_PAGE_SIZE = 100;
   public static final int MAX_KEY_PAGE_SIZE = 1000;
   public static final int MAX_KEY_POLICY_COUNT = 256;

@@ -188,7 +188,8 @@ final class LayoutConversion {
             case KEY_NAME, KEY_SCAN, NAME_LOG, NAME_SOURCES, KEY_FLOOR -> false;
             case KEY_POLICIES, RETENTION_CLOCK -> false;
             case PARTITION, DELIVERY, BLOCKED_KEY, SUBQUEUE -> true;
-            case KEY_LOCK, UNIQUE_ID, GROUP, ENDED_GROUP, GROUP_MEMBER, MEMBER_COUNTS -> true;
+            case KEY_LOCK, UNIQUE_ID, GROUP_MEMBER, MEMBER_COUNTS -> true;
+            case GROUP, ENDED_GROUP, ENDED_GROUP_NAME -> true;
             case OUTGOING -> {
               outboxes
                   .computeIfAbsent(root.id(), _ -> new Outbox(root, new ArrayList<>()))

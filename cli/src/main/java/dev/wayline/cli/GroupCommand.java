@@ -2,15 +2,23 @@ package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
 import dev.wayline.api.v1.FollowUp;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.ListGroupsRequest;
+import dev.wayline.api.v1.ListGroupsResponse;
+import dev.wayline.api.v1.RedriveGroupRequest;
 import dev.wayline.api.v1.Request;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "group",
     addMethodSubcommands = false,
-    description = "Creates, watches, closes and cancels groups of messages.")
+    description = "Creates, lists, watches, closes and cancels groups of messages.")
 final class GroupCommand extends ClientCommand {
   @Command(
       name = "create",
@@ -86,6 +94,71 @@ final class GroupCommand extends ClientCommand {
   void getGroup(@Parameters(paramLabel = "GROUP") String group)
       throws IOException, InterruptedException {
     printResult(getClient().getGroup(group).getStatus().getOrThrow());
+  }
+
+  @Command(
+      name = "describe",
+      description = "Prints a group's times, its counts for each queue, and what it waits for.")
+  void describeGroup(@Parameters(paramLabel = "GROUP") String group)
+      throws IOException, InterruptedException {
+    GroupDescription description = getClient().getGroup(group).describe().getOrThrow();
+    printResult(description, () -> GroupText.formatDescription(description));
+  }
+
+  @Command(
+      name = "list",
+      description =
+          "Lists the groups that start with PREFIX. With --json, prints a line for each page.")
+  void listGroups(
+      @Parameters(paramLabel = "PREFIX", defaultValue = "") String prefix,
+      @Option(
+              names = "--state",
+              paramLabel = "STATES",
+              description = "Any of open, closed, finished, failed and cancelled, with commas.")
+          Optional<String> states,
+      @Option(
+              names = "--older-than",
+              paramLabel = "DURATION",
+              converter = DurationConverter.RetentionConverter.class,
+              description = "Only groups that were created at least this long ago.")
+          @Nullable Duration minAge,
+      @Option(
+              names = "--newer-than",
+              paramLabel = "DURATION",
+              converter = DurationConverter.RetentionConverter.class,
+              description = "Only groups that were created at most this long ago.")
+          @Nullable Duration maxAge)
+      throws IOException, InterruptedException {
+    checkArgument(!states.equals(Optional.of("")), "--state is empty; omit it to list every state");
+    ListGroupsRequest.Builder request =
+        ListGroupsRequest.newBuilder()
+            .setPrefix(prefix)
+            .setState(states.orElse(""))
+            .setMinAgeMs(minAge == null ? 0 : minAge.toMillis())
+            .setPageSize(Limits.MAX_GROUP_PAGE_SIZE);
+    if (maxAge != null) {
+      request.setMaxAgeMs(maxAge.toMillis());
+    }
+    List<GroupDescription> rows = new ArrayList<>();
+    do {
+      ListGroupsResponse page = getClient().listGroups(request.build()).getOrThrow();
+      request.setPageToken(page.getNextPageToken());
+      rows.addAll(page.getGroupsList());
+      if (json || rows.size() >= Limits.MAX_GROUP_PAGE_SIZE || page.getNextPageToken().isEmpty()) {
+        printResult(page, () -> GroupText.formatGroups(rows));
+        rows.clear();
+      }
+    } while (!request.getPageToken().isEmpty());
+  }
+
+  @Command(
+      name = "redrive",
+      description = "Makes a group's dead letters ready again, in all queues.")
+  void redriveGroup(@Parameters(paramLabel = "GROUP") String group, @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    RedriveGroupRequest.Builder request =
+        RedriveGroupRequest.newBuilder().setGroup(group).setRequestId(requestId.value);
+    printResult(sendRequest(Request.newBuilder().setRedriveGroup(request)).getRedriveGroup());
   }
 
   @Command(

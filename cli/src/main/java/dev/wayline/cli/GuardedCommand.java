@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -59,9 +60,13 @@ final class GuardedCommand implements AutoCloseable {
    * What to run.
    *
    * @param inputFile replaces standard input. Without one, the command may also use the terminal.
+   * @param isCancelled once it holds, the command is stopped as at its timeout
    */
   record Invocation(
-      List<String> arguments, Map<String, String> environment, Optional<Path> inputFile) {}
+      List<String> arguments,
+      Map<String, String> environment,
+      Optional<Path> inputFile,
+      BooleanSupplier isCancelled) {}
 
   private interface EndPoll {
     /** Returns whether the supervision may end. */
@@ -152,7 +157,7 @@ final class GuardedCommand implements AutoCloseable {
       ProcessTree tree = awaitProcessIds(reaperId);
       try (JobControl jobControl =
           new JobControl(tree, sharesTerminal, this::requestContinuation)) {
-        superviseCommand(tree, jobControl, timeout, gracePeriod);
+        superviseCommand(tree, jobControl, invocation.isCancelled, timeout, gracePeriod);
         jobControl.relayInterrupt(exitStatus);
       }
     } finally {
@@ -219,7 +224,11 @@ final class GuardedCommand implements AutoCloseable {
   }
 
   private void superviseCommand(
-      ProcessTree tree, JobControl jobControl, Duration timeout, Duration gracePeriod)
+      ProcessTree tree,
+      JobControl jobControl,
+      BooleanSupplier isCancelled,
+      Duration timeout,
+      Duration gracePeriod)
       throws IOException, InterruptedException, TimeoutException {
     try (SessionKiller session = new SessionKiller(tree)) {
       try {
@@ -227,11 +236,14 @@ final class GuardedCommand implements AutoCloseable {
         cgroup.ifPresent(group -> group.addProcess(tree.leaderId()));
         Files.createFile(directory.resolve("guarded"));
         if (superviseSession(
-            session, () -> pollCommandEnd(tree, jobControl), timeout, this::isPermitted)) {
+            session,
+            () -> pollCommandEnd(tree, jobControl, isCancelled),
+            timeout,
+            this::isPermitted)) {
           throw new TimeoutException(
               "the command exceeded --task-timeout of " + timeout.toMillis() + " ms");
         }
-      } catch (InterruptedException | TimeoutException e) {
+      } catch (InterruptedException | TimeoutException | CancellationException e) {
         // A stopped process gets the signal only if the watchdog continues it.
         session.guardNewGroups();
         session.signalGroups(LibC.SIGTERM);
@@ -246,7 +258,8 @@ final class GuardedCommand implements AutoCloseable {
     }
   }
 
-  private boolean pollCommandEnd(ProcessTree tree, JobControl jobControl) throws IOException {
+  private boolean pollCommandEnd(
+      ProcessTree tree, JobControl jobControl, BooleanSupplier isCancelled) throws IOException {
     jobControl.pollStops(this::isPermitted);
     if (remainingProcesses == null && statusFile.length() > 0) {
       exitStatus = Integer.parseInt(asCharSource(statusFile, UTF_8).read().strip());
@@ -254,6 +267,9 @@ final class GuardedCommand implements AutoCloseable {
     }
     if (remainingProcesses == null && !isRunning(tree.reaperId())) {
       throw new WatchdogEndedException();
+    }
+    if (remainingProcesses == null && isCancelled.getAsBoolean()) {
+      throw new CancellationException("the command was stopped, because its group was cancelled");
     }
     return remainingProcesses != null && remainingProcesses.pollEnd();
   }

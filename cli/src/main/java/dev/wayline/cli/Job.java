@@ -7,6 +7,7 @@ import dev.wayline.client.Checkpoint;
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.Completion;
 import dev.wayline.client.Grant;
+import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.StateSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Option;
 
 /** One run of a user's command: the variables and files that it gets, and those that it returns. */
@@ -47,6 +49,7 @@ final class Job implements AutoCloseable {
 
   private final Options options;
   private final GuardedCommand guard;
+  private final BooleanSupplier isCancelled;
   private final List<String> command;
   private final Map<String, String> environment = new HashMap<>(System.getenv());
   private final Path newStateFile;
@@ -57,6 +60,7 @@ final class Job implements AutoCloseable {
       throws IOException {
     this.options = options;
     this.command = command;
+    isCancelled = () -> grant instanceof ReceivedMessage message && message.isCancelled();
     this.environment.putAll(environment);
     guard = new GuardedCommand(grant::peekRemainingTime, options.ttl, options.resumeTimeout);
     newStateFile = guard.getDirectory().resolve("new-state");
@@ -103,7 +107,7 @@ final class Job implements AutoCloseable {
   /** See {@link GuardedCommand#runCommand}. */
   int runCommand(Duration timeout) throws IOException, InterruptedException, TimeoutException {
     return guard.runCommand(
-        new GuardedCommand.Invocation(command, environment, inputFile),
+        new GuardedCommand.Invocation(command, environment, inputFile, isCancelled),
         timeout,
         options.gracePeriod);
   }

@@ -3,15 +3,20 @@ package dev.wayline.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Enums;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AttemptRecord;
+import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
-import dev.wayline.client.MessageState;
 import dev.wayline.client.WorkQueue;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options and the output of {@code wayline queue messages}. */
@@ -19,11 +24,24 @@ final class MessageLister {
   private static final int MAX_BODY_LENGTH = 40;
   private static final int MAX_ERROR_LENGTH = 120;
 
+  private static final List<String> STATES =
+      List.of("dead", "in_flight", "delayed", "blocked", "ready");
+
   @Option(
       names = "--state",
       paramLabel = "STATE",
-      description = "ready, delayed, blocked, in_flight or dead. Default: ready.")
-  String stateName = "ready";
+      description =
+          "ready, delayed, blocked, in_flight or dead. Default: ready, or all of them with --group or --key.")
+  @Nullable String stateName;
+
+  @Option(names = "--group", paramLabel = "GROUP", description = "Only this group's messages.")
+  @Nullable String group;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "Only this key's tasks.")
+  @Nullable String key;
+
+  @Option(names = "--attempts", description = "Print a row for each of a message's last attempts.")
+  boolean printsAttempts;
 
   @Option(names = "--max-messages", paramLabel = "N", description = "0 lists all. Default: 100.")
   long maxCount = 100;
@@ -31,39 +49,85 @@ final class MessageLister {
   /** Prints a table, or a line of JSON, for about every 1,000 messages. */
   void printMessages(ClientCommand command, WorkQueue queue)
       throws IOException, InterruptedException {
-    MessageState state =
-        Enums.getIfPresent(MessageState.class, stateName.toUpperCase(Locale.ROOT)).orNull();
-    checkArgument(
-        state != null,
-        "--state is \"%s\"; use ready, delayed, blocked, in_flight or dead",
-        stateName);
+    Deque<String> states = new ArrayDeque<>(selectStates());
     checkArgument(maxCount >= 0, "--max-messages is %s; it must not be negative", maxCount);
+    ListMessagesRequest.Builder request = ListMessagesRequest.newBuilder();
+    Optional.ofNullable(group).ifPresent(request::setGroup);
+    Optional.ofNullable(key).ifPresent(request::setKey);
     long remainingCount = maxCount == 0 ? Long.MAX_VALUE : maxCount;
     ListMessagesResponse.Builder unprinted = ListMessagesResponse.newBuilder();
     boolean isDone = false;
     while (!isDone) {
-      int pageSize = (int) Math.min(remainingCount, Limits.MAX_MESSAGE_PAGE_SIZE);
-      ListMessagesResponse page =
-          queue.listMessages(state, pageSize, unprinted.getNextPageToken()).getOrThrow();
+      request
+          .setState(states.element())
+          .setPageSize((int) Math.min(remainingCount, Limits.MAX_MESSAGE_PAGE_SIZE))
+          .setPageToken(unprinted.getNextPageToken());
+      ListMessagesResponse page = queue.listMessages(request.build()).getOrThrow();
       unprinted.addAllMessages(page.getMessagesList()).setNextPageToken(page.getNextPageToken());
       remainingCount -= page.getMessagesCount();
-      isDone = remainingCount == 0 || page.getNextPageToken().isEmpty();
+      if (page.getNextPageToken().isEmpty()) {
+        states.remove();
+      }
+      isDone = remainingCount == 0 || states.isEmpty();
       ListMessagesResponse result = unprinted.build();
       if (isDone
           || result.getMessagesCount() >= Limits.MAX_MESSAGE_PAGE_SIZE
           || result.getSerializedSize() >= Limits.MAX_FRAME_BYTES) {
-        command.printResult(result, () -> formatMessages(result.getMessagesList()));
+        List<ListedMessage> messages = result.getMessagesList();
+        command.printResult(
+            result, () -> printsAttempts ? formatAttempts(messages) : formatMessages(messages));
         unprinted.clearMessages();
       }
     }
-    if (!unprinted.getNextPageToken().isEmpty()) {
+    if (!states.isEmpty()) {
       command.getErrors().println("wayline: more messages may follow; raise --max-messages");
     }
   }
 
+  /** Returns the running attempt, or else the last one, or else an empty one. */
+  static AttemptRecord getNewestAttempt(ListedMessage message) {
+    return message.hasRunningAttempt() || message.getAttemptsCount() == 0
+        ? message.getRunningAttempt()
+        : message.getAttemptsList().getLast();
+  }
+
+  static String formatDuration(AttemptRecord attempt) {
+    if (attempt.getAttempt() == 0) {
+      return "";
+    }
+    long millis = attempt.getDurationMs();
+    return millis < 1000 ? millis + "ms" : ClusterCommand.formatMillis(millis);
+  }
+
+  static String formatError(String error) {
+    return Ascii.truncate(error.lines().findFirst().orElse(""), MAX_ERROR_LENGTH, "...");
+  }
+
+  private List<String> selectStates() {
+    if (stateName == null) {
+      return group == null && key == null ? List.of("ready") : STATES;
+    }
+    String state = Ascii.toLowerCase(stateName);
+    checkArgument(
+        STATES.contains(state),
+        "--state is \"%s\"; use ready, delayed, blocked, in_flight or dead",
+        stateName);
+    return List.of(state);
+  }
+
   private static String formatMessages(List<ListedMessage> messages) {
     return Output.formatTable(
-        List.of("MESSAGE_ID", "KEY", "PRIORITY", "ATTEMPT", "AGE", "BODY", "LAST_ERROR"),
+        List.of(
+            "MESSAGE_ID",
+            "KEY",
+            "PRIORITY",
+            "ATTEMPT",
+            "AGE",
+            "STATE",
+            "WORKER",
+            "RAN_FOR",
+            "BODY",
+            "LAST_ERROR"),
         messages,
         message ->
             List.of(
@@ -72,12 +136,40 @@ final class MessageLister {
                 message.getPriority(),
                 message.getAttempt(),
                 ClusterCommand.formatMillis(message.getAgeMs()),
+                message.getState(),
+                getNewestAttempt(message).getOwner(),
+                formatDuration(getNewestAttempt(message)),
                 message.hasError()
                     ? "(" + message.getError().getCode() + ")"
                     : Ascii.truncate(Output.formatValue(message.getBody()), MAX_BODY_LENGTH, "..."),
-                Ascii.truncate(
-                    message.getLastError().lines().findFirst().orElse(""),
-                    MAX_ERROR_LENGTH,
-                    "...")));
+                formatError(message.getLastError())));
+  }
+
+  private static String formatAttempts(List<ListedMessage> messages) {
+    List<List<Object>> rows = new ArrayList<>();
+    for (ListedMessage message : messages) {
+      for (AttemptRecord attempt : message.getAttemptsList()) {
+        rows.add(listCells(message, attempt, formatError(attempt.getError())));
+      }
+      if (message.hasRunningAttempt()) {
+        rows.add(listCells(message, message.getRunningAttempt(), "(running)"));
+      }
+    }
+    return Output.formatTable(
+        List.of("MESSAGE_ID", "KEY", "ATTEMPT", "WORKER", "STARTED", "RAN_FOR", "ERROR"),
+        rows,
+        cells -> cells);
+  }
+
+  private static List<Object> listCells(
+      ListedMessage message, AttemptRecord attempt, String error) {
+    return List.of(
+        message.getMessageId(),
+        message.getKey(),
+        attempt.getAttempt(),
+        attempt.getOwner(),
+        Instant.ofEpochMilli(attempt.getStartTimeMs()),
+        formatDuration(attempt),
+        error);
   }
 }

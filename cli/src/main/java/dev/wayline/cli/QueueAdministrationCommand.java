@@ -7,11 +7,13 @@ import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
+import dev.wayline.api.v1.PauseQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettingsUpdate;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.client.Outcome;
 import dev.wayline.client.WaylineException;
 import java.io.IOException;
@@ -49,7 +51,8 @@ abstract class QueueAdministrationCommand extends ClientCommand {
       @Option(
               names = "--max-in-flight",
               paramLabel = "N",
-              description = "Deliveries at one time; 0 means no limit.")
+              description =
+                  "Deliveries at one time; 0 means no limit. To stop them, use `queue pause`.")
           Optional<Integer> maxInFlight,
       @Option(
               names = "--ordered-by-key",
@@ -72,6 +75,38 @@ abstract class QueueAdministrationCommand extends ClientCommand {
     Optional.ofNullable(isOrderedByKey).ifPresent(settings::setOrderedByKey);
     printResult(
         getResponse(getClient().getQueue(queue).updateSettings(settings.build(), requestId.value)));
+    if (maxInFlight.equals(Optional.of(0))) {
+      getErrors()
+          .println(
+              "wayline: the queue has no limit now; `wayline queue pause` stops its deliveries");
+    }
+  }
+
+  @Command(name = "pause", description = "Stops a queue's deliveries. Running tasks can still end.")
+  void pauseQueue(
+      @Parameters(paramLabel = "QUEUE") String queue,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              required = true,
+              description = "Shown with the queue until it is resumed.")
+          String reason,
+      @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    PauseQueueRequest.Builder request =
+        PauseQueueRequest.newBuilder()
+            .setQueue(queue)
+            .setReason(reason)
+            .setRequestId(requestId.value);
+    printResult(sendRequest(Request.newBuilder().setPauseQueue(request)).getPauseQueue());
+  }
+
+  @Command(name = "resume", description = "Lets a paused queue deliver again.")
+  void resumeQueue(@Parameters(paramLabel = "QUEUE") String queue, @Mixin RequestId requestId)
+      throws IOException, InterruptedException {
+    ResumeQueueRequest.Builder request =
+        ResumeQueueRequest.newBuilder().setQueue(queue).setRequestId(requestId.value);
+    printResult(sendRequest(Request.newBuilder().setResumeQueue(request)).getResumeQueue());
   }
 
   @Command(name = "get", description = "Prints a queue's settings and message counts.")
@@ -88,14 +123,15 @@ abstract class QueueAdministrationCommand extends ClientCommand {
         ListQueuesResponse.newBuilder().addAllQueues(queues).build(),
         () ->
             Output.formatTable(
-                List.of("QUEUE", "PARTITIONS", "MAX_ATTEMPTS", "MAX_MESSAGES_PER_ITEM"),
+                List.of("QUEUE", "PARTITIONS", "MAX_ATTEMPTS", "MAX_MESSAGES_PER_ITEM", "PAUSED"),
                 queues,
                 queue ->
                     List.of(
                         queue.getQueue(),
                         queue.getSettings().getPartitions(),
                         queue.getSettings().getMaxAttempts(),
-                        queue.getSettings().getMaxMessagesPerItem())));
+                        queue.getSettings().getMaxMessagesPerItem(),
+                        queue.hasPauseReason() ? queue.getPauseReason() : "no")));
   }
 
   @Command(name = "purge", description = "Removes every message, except tasks whose key is held.")
@@ -108,7 +144,7 @@ abstract class QueueAdministrationCommand extends ClientCommand {
 
   @Command(
       name = "messages",
-      description = "Lists a queue's messages in one state. --json prints their whole contents.")
+      description = "Lists a queue's messages. --json prints their whole contents.")
   void listMessages(@Parameters(paramLabel = "QUEUE") String queue, @Mixin MessageLister lister)
       throws IOException, InterruptedException {
     lister.printMessages(this, getClient().getQueue(queue));

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -361,6 +362,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         }
         boolean isInterruption = code == FailureCode.FENCED || Failures.isRetryable(code);
         return reportFailure(isInterruption ? Ending.INTERRUPTED : Ending.FAILED, e);
+      } catch (CancellationException e) {
+        return new JobResult(Ending.INTERRUPTED, 0, Objects.toString(e.getMessage()));
       } catch (TimeoutException | RuntimeException e) {
         return reportFailure(Ending.FAILED, e);
       } catch (InterruptedException e) {

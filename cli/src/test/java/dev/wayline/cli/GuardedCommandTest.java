@@ -294,7 +294,8 @@ class GuardedCommandTest {
   }
 
   private static Invocation createInvocation(String... arguments) {
-    return new Invocation(List.of(arguments), new HashMap<>(System.getenv()), Optional.empty());
+    return new Invocation(
+        List.of(arguments), new HashMap<>(System.getenv()), Optional.empty(), () -> false);
   }
 
   private Invocation createScriptInvocation(String script) {

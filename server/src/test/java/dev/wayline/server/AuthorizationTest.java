@@ -67,6 +67,9 @@ class AuthorizationTest {
           "delete_key_policy",
           "configure_queue",
           "update_queue_settings",
+          "pause_queue",
+          "resume_queue",
+          "redrive_group",
           "purge_queue",
           "redrive_queue",
           "delete_queue",
@@ -130,7 +133,7 @@ class AuthorizationTest {
             transport, createRequest(operation, "queue-a", "key/a"), "admin", "PERMISSION_DENIED");
       }
       int requiredLevel =
-          ADMIN_OPERATIONS.contains(name) ? 2 : name.matches("(get|list)_.*") ? 0 : 1;
+          ADMIN_OPERATIONS.contains(name) ? 2 : name.matches("(get|list|describe)_.*") ? 0 : 1;
       for (String rights : RIGHTS.subList(0, requiredLevel)) {
         assertRefused(transport, inScope, rights, "PERMISSION_DENIED");
       }
@@ -403,7 +406,19 @@ class AuthorizationTest {
   private static Request createRequest(FieldDescriptor operation, String key, String queue) {
     Message.Builder message = Request.newBuilder().newBuilderForField(operation);
     Map<String, Object> values =
-        Map.of("key", key, "prefix", key, "queue", queue, "group", queue, "token", 1L, "all", true);
+        Map.of(
+            "key",
+            key,
+            "prefix",
+            operation.getName().equals("list_groups") ? queue : key,
+            "queue",
+            queue,
+            "group",
+            queue,
+            "token",
+            1L,
+            "all",
+            true);
     for (FieldDescriptor field : operation.getMessageType().getFields()) {
       if (values.containsKey(field.getName())) {
         message.setField(field, values.get(field.getName()));

@@ -108,6 +108,9 @@ public final class Checkpoint {
   }
 
   public Outcome<DeleteStateResponse> deleteState() throws InterruptedException {
+    if (renewer.cancellation.isDone()) {
+      return new Outcome.Refused<>(Renewer.CANCELLED);
+    }
     boolean isHeld = renewer.awaitResumption();
     DeleteStateRequest.Builder request =
         DeleteStateRequest.newBuilder()
@@ -120,6 +123,9 @@ public final class Checkpoint {
 
   Outcome<PutStateResponse> writeState(PutStateRequest.Builder request, StateSource value)
       throws IOException, InterruptedException {
+    if (renewer.cancellation.isDone() && !request.getStage()) {
+      return new Outcome.Refused<>(Renewer.CANCELLED);
+    }
     boolean isHeld = renewer.awaitResumption();
     request.setKey(key).setToken(token);
     if (!request.getStage()) {

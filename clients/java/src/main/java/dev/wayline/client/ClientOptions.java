@@ -14,11 +14,14 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,11 +39,14 @@ public final class ClientOptions {
   private static final Pattern ENDPOINT =
       Pattern.compile("(?:[\\w.-]+|\\[(?<ipv6>[0-9a-fA-F:.]+)]):(?<port>[1-9]\\d{0,4})");
 
+  private static final String DEFAULT_OWNER = readHostName() + ":" + ProcessHandle.current().pid();
+
   final List<String> endpoints;
   final @Nullable String preferredEndpoint;
   final @Nullable Supplier<String> bearerToken;
   final Supplier<ChannelCredentials> credentials;
   final String owner;
+  final Consumer<Map<String, String>> traceInjector;
   final Duration callTimeout;
   final Duration resumeTimeout;
   final EventLoops eventLoops;
@@ -56,6 +62,7 @@ public final class ClientOptions {
     bearerToken = builder.bearerToken;
     credentials = builder.createCredentials();
     owner = builder.owner;
+    traceInjector = builder.traceInjector;
     callTimeout = builder.callTimeout;
     resumeTimeout = builder.resumeTimeout;
     eventLoops = builder.eventLoops == null ? EventLoops.getDefault() : builder.eventLoops;
@@ -85,6 +92,16 @@ public final class ClientOptions {
     return timeout;
   }
 
+  /** {@code InetAddress.getLocalHost} would wait for a name server. */
+  private static String readHostName() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException e) {
+      return System.getenv()
+          .getOrDefault("HOSTNAME", System.getenv().getOrDefault("COMPUTERNAME", "java"));
+    }
+  }
+
   private static String checkEndpoint(String endpoint) {
     Matcher matcher = ENDPOINT.matcher(endpoint);
     if (!matcher.matches()
@@ -112,7 +129,8 @@ public final class ClientOptions {
     private List<Path> identityFiles = List.of();
     private @Nullable String preferredEndpoint;
     private @Nullable Supplier<String> bearerToken;
-    private String owner = "java-" + ProcessHandle.current().pid();
+    private String owner = DEFAULT_OWNER;
+    private Consumer<Map<String, String>> traceInjector = attributes -> {};
     private Duration callTimeout = Duration.ofSeconds(30);
     private Duration resumeTimeout = DEFAULT_RESUME_TIMEOUT;
     private @Nullable EventLoops eventLoops;
@@ -199,9 +217,19 @@ public final class ClientOptions {
       return enableTls();
     }
 
-    /** Sets the label shown as the owner of this client's leases. Default: {@code java-<pid>}. */
+    /** Sets the label shown as the owner of this client's leases. Default: {@code <host>:<pid>}. */
     public Builder setOwner(String owner) {
       this.owner = owner;
+      return this;
+    }
+
+    /**
+     * Sets a function that puts the calling thread's trace context into a map. New messages and
+     * follow-ups get it as attributes, except in an enqueue with the caller's request ID, whose
+     * repeats must be equal. Without one, follow-ups still inherit their task's context.
+     */
+    public Builder setTraceInjector(Consumer<Map<String, String>> injector) {
+      traceInjector = injector;
       return this;
     }
 

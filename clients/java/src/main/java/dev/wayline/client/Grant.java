@@ -38,12 +38,16 @@ public abstract sealed class Grant implements AutoCloseable permits Lease, Recei
   /**
    * Waits while the grant is suspended.
    *
-   * @throws WaylineException with {@code FENCED} if it has ended
+   * @throws WaylineException with {@code FENCED} if it has ended, and with {@code GROUP_CLOSED}
+   *     once {@link ReceivedMessage#isCancelled}
    */
   public final void checkValid() throws InterruptedException {
     renewer.awaitResumption();
     if (peekRemainingTime().isEmpty()) {
       throw new WaylineException(Failures.create(FailureCode.FENCED, "the lease has ended"));
+    }
+    if (renewer.cancellation.isDone()) {
+      throw new WaylineException(Renewer.CANCELLED);
     }
   }
 

@@ -3,9 +3,12 @@ package dev.wayline.client;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
+import dev.wayline.api.v1.DescribeGroupRequest;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.RedriveGroupRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.util.List;
@@ -61,6 +64,24 @@ public final class MessageGroup {
     return client
         .call(Request.newBuilder().setGetGroup(request).build())
         .map(Response::getGetGroup);
+  }
+
+  /** Returns the status, the times, each queue's counts, and what the group waits for. */
+  public Outcome<GroupDescription> describe() throws InterruptedException {
+    DescribeGroupRequest.Builder request = DescribeGroupRequest.newBuilder().setGroup(name);
+    return client
+        .call(Request.newBuilder().setDescribeGroup(request).build())
+        .map(Response::getDescribeGroup);
+  }
+
+  /**
+   * Makes the group's dead letters ready again, in all queues. The status counts them as pending.
+   */
+  public Outcome<GroupStatus> redrive() throws InterruptedException {
+    RedriveGroupRequest.Builder request = RedriveGroupRequest.newBuilder().setGroup(name);
+    return client
+        .call(Request.newBuilder().setRedriveGroup(request).build())
+        .map(Response::getRedriveGroup);
   }
 
   /** Afterwards the group accepts only the follow-ups of its own tasks. */

@@ -65,6 +65,21 @@ public final class ReceivedMessage extends Grant {
     return delivery.getBody();
   }
 
+  /**
+   * Returns whether a renewal has reported that the message's group was cancelled. The message
+   * stays held, but {@link #checkValid} and intermediate checkpoints then fail with {@code
+   * GROUP_CLOSED}.
+   */
+  public boolean isCancelled() {
+    return renewer.cancellation.isDone();
+  }
+
+  /** Runs {@code listener} on a thread of its own once {@link #isCancelled}. */
+  public void addCancelListener(Runnable listener) {
+    var unused =
+        renewer.cancellation.thenRun(() -> new Thread(listener, "wayline-cancel-listener").start());
+  }
+
   public boolean isTask() {
     return !delivery.getKey().isEmpty();
   }
@@ -143,7 +158,7 @@ public final class ReceivedMessage extends Grant {
         CompleteRequest.newBuilder()
             .setQueue(queue)
             .setReceipt(delivery.getReceipt())
-            .addAllFollowUps(completion.followUps);
+            .addAllFollowUps(client.tracing.addToFollowUps(completion.followUps, delivery));
     if (completion.state != null) {
       ByteString data = Checkpoint.readIfSmall(completion.state);
       if (data != null) {

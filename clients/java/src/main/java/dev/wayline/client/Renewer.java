@@ -3,6 +3,8 @@ package dev.wayline.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.Request;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * instead. See journal/decisions/lease-suspension.md.
  */
 final class Renewer {
+  static final Failure CANCELLED =
+      Failures.create(FailureCode.GROUP_CLOSED, "the message's group has been cancelled");
+
   private enum Phase {
     HELD,
     /** The final operation is in flight. Renewal continues, but its failure is no longer a loss. */
@@ -37,6 +42,9 @@ final class Renewer {
 
   /** Completes when the lease has a useful part of its TTL left, or a renewal failed to give it. */
   final CompletableFuture<@Nullable Void> confirmation = new CompletableFuture<>();
+
+  /** Completes when a renewal reports that the message's group has been cancelled. */
+  final CompletableFuture<@Nullable Void> cancellation = new CompletableFuture<>();
 
   private final ExchangeClient exchange;
   private final Request renewal;
@@ -221,6 +229,9 @@ final class Renewer {
       ReceiptResult result = response.getExtend().getResults(0);
       code = result.getError().getCode();
       validForMillis = result.getValidForMs();
+      if (result.getIsCancelled()) {
+        cancellation.complete(null);
+      }
     }
     if (code == FailureCode.FENCED) {
       reportLoss();

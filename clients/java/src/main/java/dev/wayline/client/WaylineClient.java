@@ -12,6 +12,8 @@ import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.KeyPolicy;
+import dev.wayline.api.v1.ListGroupsRequest;
+import dev.wayline.api.v1.ListGroupsResponse;
 import dev.wayline.api.v1.ListKeyPoliciesRequest;
 import dev.wayline.api.v1.ListKeysRequest;
 import dev.wayline.api.v1.ListKeysResponse;
@@ -61,6 +63,7 @@ public final class WaylineClient implements AutoCloseable {
   }
 
   final String owner;
+  final TracePropagator tracing;
   final OpenReturns openReturns = new OpenReturns();
   private final ExchangeClient exchange;
 
@@ -72,6 +75,7 @@ public final class WaylineClient implements AutoCloseable {
   /** Creates a client. It connects on the first call. */
   public WaylineClient(ClientOptions options) {
     owner = options.owner;
+    tracing = new TracePropagator(options.traceInjector);
     exchange = new ExchangeClient(options);
   }
 
@@ -267,6 +271,12 @@ public final class WaylineClient implements AutoCloseable {
   /** Returns a handle, without a call. */
   public MessageGroup getGroup(String name) {
     return new MessageGroup(this, name);
+  }
+
+  /** Returns one page of groups. Repeat the request with its {@code next_page_token}, if any. */
+  public Outcome<ListGroupsResponse> listGroups(ListGroupsRequest request)
+      throws InterruptedException {
+    return call(Request.newBuilder().setListGroups(request).build()).map(Response::getListGroups);
   }
 
   /** Lists every queue whose name starts with {@code prefix}. */

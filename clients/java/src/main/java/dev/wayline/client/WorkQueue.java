@@ -20,6 +20,7 @@ import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.NextMessages;
+import dev.wayline.api.v1.PauseQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
@@ -28,6 +29,7 @@ import dev.wayline.api.v1.ReceiptResult;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.api.v1.UpdateQueueSettingsRequest;
 import java.io.IOException;
 import java.time.Duration;
@@ -96,7 +98,10 @@ public final class WorkQueue {
   public Outcome<EnqueueResponse> enqueueBatch(List<NewMessage> messages, String requestId)
       throws InterruptedException {
     EnqueueRequest.Builder request =
-        EnqueueRequest.newBuilder().setQueue(name).addAllMessages(messages).setRequestId(requestId);
+        EnqueueRequest.newBuilder()
+            .setQueue(name)
+            .addAllMessages(requestId.isEmpty() ? client.tracing.addToMessages(messages) : messages)
+            .setRequestId(requestId);
     return client.call(Request.newBuilder().setEnqueue(request).build()).map(Response::getEnqueue);
   }
 
@@ -350,6 +355,23 @@ public final class WorkQueue {
         .map(response -> response.getPurgeQueue().getMessageCount());
   }
 
+  /** Afterwards the queue delivers nothing until {@link #resume}. It still accepts messages. */
+  public Outcome<QueueDescription> pause(String reason) throws InterruptedException {
+    PauseQueueRequest.Builder request =
+        PauseQueueRequest.newBuilder().setQueue(name).setReason(reason);
+    return client
+        .call(Request.newBuilder().setPauseQueue(request).build())
+        .map(Response::getPauseQueue);
+  }
+
+  /** Ends the queue's pause, if it has one. */
+  public Outcome<QueueDescription> resume() throws InterruptedException {
+    ResumeQueueRequest.Builder request = ResumeQueueRequest.newBuilder().setQueue(name);
+    return client
+        .call(Request.newBuilder().setResumeQueue(request).build())
+        .map(Response::getResumeQueue);
+  }
+
   /** Makes every dead letter ready again. Returns their number. */
   public Outcome<Long> redrive() throws InterruptedException {
     RedriveQueueRequest.Builder request = RedriveQueueRequest.newBuilder().setQueue(name);
@@ -369,14 +391,19 @@ public final class WorkQueue {
     if (pageSize < 1) {
       throw new IllegalArgumentException("pageSize is " + pageSize + "; it must be positive");
     }
-    ListMessagesRequest.Builder request =
+    return listMessages(
         ListMessagesRequest.newBuilder()
-            .setQueue(name)
             .setState(state.name().toLowerCase(Locale.ROOT))
             .setPageSize(pageSize)
-            .setPageToken(pageToken);
+            .setPageToken(pageToken)
+            .build());
+  }
+
+  /** Returns one page of this queue's messages. {@code request} can select a group and a key. */
+  public Outcome<ListMessagesResponse> listMessages(ListMessagesRequest request)
+      throws InterruptedException {
     return client
-        .call(Request.newBuilder().setListMessages(request).build())
+        .call(Request.newBuilder().setListMessages(request.toBuilder().setQueue(name)).build())
         .map(Response::getListMessages);
   }
 

@@ -176,14 +176,14 @@ public final class CatalogMachine implements StateMachine {
                     queue, command, QueueRoutes.of(root.getFormat(), queue).getMaxCount()))
             : queue;
     Outcome result =
-        isRefused || next.getVersion() == 0
+        isRefused || next.getVersion() == 0 || (command.hasSetPauseReason() && next.getDeleted())
             ? Outcomes.createRefusal(
                 isRefused ? FailureCode.INVALID_ARGUMENT : FailureCode.NOT_FOUND)
             : describeResult(command, next);
     Supplier<Outcome> store =
         () -> {
           if (next.getVersion() != queue.getVersion()) {
-            storeQueue(queue, next, command.hasConfigureQueue() || command.hasDeleteQueue());
+            storeQueue(queue, next, reportsSettings(command) || command.hasDeleteQueue());
           }
           return result;
         };
@@ -218,7 +218,11 @@ public final class CatalogMachine implements StateMachine {
   private static Outcome describeResult(Command command, QueueEntry queue) {
     Outcome.Builder result =
         Outcome.newBuilder().setPartitionIndexLimit(queue.getPartitionIndexLimit());
-    return (command.hasConfigureQueue() ? result.setSettings(queue.getSettings()) : result).build();
+    return (reportsSettings(command) ? result.setSettings(queue.getSettings()) : result).build();
+  }
+
+  private static boolean reportsSettings(Command command) {
+    return command.hasConfigureQueue() || command.hasSetPauseReason();
   }
 
   private void listQueues(Call call, RowKind kind, ListQueuesRequest request) {

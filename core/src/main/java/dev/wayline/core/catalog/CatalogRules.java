@@ -27,8 +27,13 @@ final class CatalogRules {
               : buildNext(
                   queue.toBuilder()
                       .setDeleted(true)
+                      .clearPauseReason()
                       .setSettings(QueueSettings.newBuilder().setPartitions(1))
                       .setPartitionCount(1));
+      case SET_PAUSE_REASON ->
+          queue.getVersion() == 0 || queue.getDeleted()
+              ? queue
+              : buildNext(queue.toBuilder().setPauseReason(command.getSetPauseReason()));
       case OPEN_PARTITION ->
           extendIndexLimit(
               queue.toBuilder().setDeleted(false).build(),

@@ -157,10 +157,15 @@ final class ClientRequest implements Cancellable {
     }
   }
 
-  /** Returns a reservation in {@code pool} that ends with the attempt. Call it at most once. */
-  MemoryPool.Reservation openReservation(MemoryPool pool) {
-    responseMemory = pool.openReservation();
-    return responseMemory;
+  /** Reserves memory until the attempt ends, or else fails the attempt. Call it at most once. */
+  boolean tryReserveListing(long byteCount) {
+    responseMemory = storage.stateMemory().getListingPool().openReservation();
+    boolean isReserved = responseMemory.tryGrowTo(byteCount, /* maxFraction= */ 0.5);
+    if (!isReserved) {
+      sendFailure(
+          Failures.create(FailureCode.OVERLOADED, "Too many listings are in progress; retry"));
+    }
+    return isReserved;
   }
 
   Storage getStorage() {

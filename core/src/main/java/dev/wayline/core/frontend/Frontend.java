@@ -44,6 +44,7 @@ public final class Frontend {
   private final ReceiptOperations receipts;
   private final QueueAdministration queues;
   private final GroupOperations groups;
+  private final GroupQueries groupQueries;
 
   public Frontend(
       Storage storage,
@@ -60,6 +61,7 @@ public final class Frontend {
     this.enqueue = new EnqueueOperation(directory, windows);
     this.dequeue = new DequeueOperation(directory, windows, new RedirectRecorder(storage, sender));
     this.groups = new GroupOperations(directory, fingerprints);
+    this.groupQueries = new GroupQueries(directory);
     this.complete = new CompleteOperation(directory, state);
     this.receipts = new ReceiptOperations(directory);
     this.queues = new QueueAdministration(directory);
@@ -95,6 +97,8 @@ public final class Frontend {
         case CONFIGURE_QUEUE -> queues.configureQueue(clientRequest, request.getConfigureQueue());
         case UPDATE_QUEUE_SETTINGS ->
             queues.updateQueueSettings(clientRequest, request.getUpdateQueueSettings());
+        case PAUSE_QUEUE -> queues.pauseQueue(clientRequest, request.getPauseQueue());
+        case RESUME_QUEUE -> queues.resumeQueue(clientRequest, request.getResumeQueue());
         case GET_QUEUE -> queues.getQueue(clientRequest, request.getGetQueue());
         case LIST_QUEUES -> queues.listQueues(clientRequest, request.getListQueues());
         case LIST_MESSAGES -> queues.listMessages(clientRequest, request.getListMessages());
@@ -104,6 +108,10 @@ public final class Frontend {
         case DELETE_QUEUE -> queues.deleteQueue(clientRequest, request.getDeleteQueue());
         case CREATE_GROUP -> groups.createGroup(clientRequest, request.getCreateGroup());
         case GET_GROUP -> groups.getGroup(clientRequest, request.getGetGroup());
+        case DESCRIBE_GROUP ->
+            groupQueries.describeGroup(clientRequest, request.getDescribeGroup());
+        case LIST_GROUPS -> groupQueries.listGroups(clientRequest, request.getListGroups());
+        case REDRIVE_GROUP -> groups.redriveGroup(clientRequest, request.getRedriveGroup());
         case CLOSE_GROUP -> groups.closeGroup(clientRequest, request.getCloseGroup());
         case CANCEL_GROUP -> groups.cancelGroup(clientRequest, request.getCancelGroup());
         case GET_CLUSTER_TIME ->

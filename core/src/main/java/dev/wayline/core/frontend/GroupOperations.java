@@ -13,6 +13,7 @@ import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.RedriveGroupRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
@@ -139,6 +140,16 @@ final class GroupOperations {
         Response.Builder::setCancelGroup);
   }
 
+  void redriveGroup(ClientRequest clientRequest, RedriveGroupRequest request) {
+    identifyRequest(
+        clientRequest, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
+    clientRequest.requireLevel4("RedriveGroup");
+    sendToExisting(
+        clientRequest,
+        Command.newBuilder().setGroup(request.getGroup()).setRedriveGroup(EMPTY),
+        Response.Builder::setRedriveGroup);
+  }
+
   private static void identifyRequest(
       ClientRequest clientRequest, String group, String requestId, boolean isFirstAttempt) {
     clientRequest.identifyRequest(
@@ -181,7 +192,7 @@ final class GroupOperations {
             }));
   }
 
-  private static Failure describeRefusal(Outcome refusal, String group, String predicate) {
+  static Failure describeRefusal(Outcome refusal, String group, String predicate) {
     return Failures.create(refusal.getRefusal(), "The group \"" + group + "\" " + predicate);
   }
 }

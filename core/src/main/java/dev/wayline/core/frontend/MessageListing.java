@@ -6,9 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
-import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
@@ -16,7 +14,6 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
-import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
@@ -46,6 +43,8 @@ final class MessageListing {
 
   /** A page that is still empty after this many steps is returned as it is. */
   private static final int MAX_STEP_COUNT = 3;
+
+  private static final int KEY_SEARCH_CONCURRENCY = 8;
 
   private static final ImmutableMap<String, MessageFilter.State> STATES_BY_NAME =
       ImmutableMap.of(
@@ -82,19 +81,25 @@ final class MessageListing {
         request.getState().isEmpty()
             ? MessageFilter.State.READY
             : Validation.checkChoice("state", request.getState(), STATES_BY_NAME);
-    token = parseToken(request.getPageToken(), queue.digest().high(), state);
+    MessageFilter.Builder filter = MessageFilter.newBuilder().setState(state);
+    if (request.hasGroup()) {
+      filter.setGroup(Validation.checkGroup(request.getGroup()));
+    }
+    if (request.hasKey()) {
+      filter.setKey(Validation.checkKey(request.getKey()));
+    }
+    token = parseToken(request.getPageToken(), queue.digest().high(), filter.build());
+    if (request.hasGroup() || request.hasKey()) {
+      clientRequest.requireLevel4(request.hasGroup() ? "group" : "key");
+    }
   }
 
   void start() {
-    MemoryPool pool = clientRequest.getStorage().stateMemory().getListingPool();
+
     long memoryBytes =
         ListingRules.computeMaxMemoryBytes(pageSize, MAX_PAGE_BYTES, /* mustAdvance= */ true);
-    if (clientRequest.openReservation(pool).tryGrowTo(memoryBytes, /* maxFraction= */ 0.5)) {
+    if (clientRequest.tryReserveListing(memoryBytes)) {
       startRound();
-    } else {
-      clientRequest.sendFailure(
-          Failures.create(
-              FailureCode.OVERLOADED, "Too many message listings are in progress; retry"));
     }
   }
 
@@ -120,22 +125,25 @@ final class MessageListing {
   }
 
   private static MessagePageToken.Builder parseToken(
-      String text, long queueHash, MessageFilter.State state) {
+      String text, long queueHash, MessageFilter filter) {
     if (text.isEmpty()) {
-      return MessagePageToken.newBuilder()
-          .setQueue(queueHash)
-          .setFilter(MessageFilter.newBuilder().setState(state));
+      return MessagePageToken.newBuilder().setQueue(queueHash).setFilter(filter);
     }
     Validation.checkSize("length of page_token", text.length(), MAX_TOKEN_LENGTH);
     try {
       MessagePageToken token = MessagePageToken.parseFrom(BaseEncoding.base64Url().decode(text));
       checkArgument(
           token.getQueue() == queueHash
-              && token.getFilter().getState() == state
+              && token.getFilter().toBuilder()
+                  .clearLastSequences()
+                  .clearSelectsArrivals()
+                  .build()
+                  .equals(filter)
               && token.getPartition() >= 0);
       return token.toBuilder();
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
-      throw Validation.createInvalid("page_token is not a next_page_token of this queue and state");
+      throw Validation.createInvalid(
+          "page_token is not a next_page_token of this queue, state, group and key");
     }
   }
 
@@ -156,13 +164,19 @@ final class MessageListing {
     List<Read> reads = new ArrayList<>();
     // A page that has messages already only looks whether the listing has ended.
     int freeCount = messagesById.isEmpty() ? pageSize : 0;
+    // The estimates ignore a key, so several partitions search for it at once.
+    int maxReadCount =
+        filter.getKey().isEmpty() ? pageSize : Math.ceilDiv(pageSize, KEY_SEARCH_CONCURRENCY);
     int index = token.getPartition();
     for (MessagePage estimate : estimates) {
       if (estimate.getEstimatedCount() > 0) {
         if (freeCount == 0) {
           break;
         }
-        reads.add(new Read(index, (int) Math.min(freeCount, estimate.getEstimatedCount())));
+        reads.add(
+            new Read(
+                index,
+                (int) Math.min(Math.min(freeCount, maxReadCount), estimate.getEstimatedCount())));
         freeCount -= reads.getLast().maxCount;
       }
       index++;

@@ -11,12 +11,14 @@ import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
+import dev.wayline.api.v1.PauseQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.QueueSettingsUpdate;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.api.v1.UpdateQueueSettingsRequest;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
@@ -71,6 +73,28 @@ final class QueueAdministration {
         clientRequest,
         QueueDirectory.newCommand(request.getQueue()).setUpdateQueueSettings(update),
         Response.Builder::setUpdateQueueSettings);
+  }
+
+  void pauseQueue(ClientRequest clientRequest, PauseQueueRequest request) {
+    clientRequest.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    Validation.checkRequiredName("reason", request.getReason());
+    clientRequest.requireLevel4("PauseQueue");
+    changeSettings(
+        clientRequest,
+        QueueDirectory.newCommand(request.getQueue()).setSetPauseReason(request.getReason()),
+        (response, queue) ->
+            response.setPauseQueue(queue.toBuilder().setPauseReason(request.getReason())));
+  }
+
+  void resumeQueue(ClientRequest clientRequest, ResumeQueueRequest request) {
+    clientRequest.identifyQueueRequest(
+        request.getQueue(), request.getRequestId(), request.getFirstAttempt());
+    clientRequest.requireLevel4("ResumeQueue");
+    changeSettings(
+        clientRequest,
+        QueueDirectory.newCommand(request.getQueue()).setSetPauseReason(""),
+        (response, queue) -> response.setResumeQueue(queue.toBuilder().clearPauseReason()));
   }
 
   private static void checkSettings(QueueSettings settings) {
@@ -386,9 +410,11 @@ final class QueueAdministration {
   }
 
   private static QueueDescription describeQueue(QueueEntry queue) {
-    return QueueDescription.newBuilder()
-        .setQueue(queue.getName())
-        .setSettings(queue.getSettings())
+    QueueDescription.Builder description =
+        QueueDescription.newBuilder().setQueue(queue.getName()).setSettings(queue.getSettings());
+    return (queue.getPauseReason().isEmpty()
+            ? description
+            : description.setPauseReason(queue.getPauseReason()))
         .build();
   }
 }

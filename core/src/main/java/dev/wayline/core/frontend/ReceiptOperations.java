@@ -382,8 +382,11 @@ final class ReceiptOperations {
     if (reply.hasFailure()) {
       return ReceiptResult.newBuilder().setError(reply.getFailure()).build();
     }
-    return reply.hasReceipts()
-        ? reply.getReceipts().getResults(position)
-        : ReceiptResult.newBuilder().setOk(true).setValidForMs(reply.getValidForMs()).build();
+    if (reply.hasReceipts()) {
+      return reply.getReceipts().getResults(position);
+    }
+    ReceiptResult.Builder result =
+        ReceiptResult.newBuilder().setOk(true).setValidForMs(reply.getValidForMs());
+    return (reply.getIsCancelled() ? result.setIsCancelled(true) : result).build();
   }
 }

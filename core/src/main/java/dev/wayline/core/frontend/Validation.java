@@ -31,7 +31,11 @@ final class Validation {
   }
 
   static String checkQueue(String queue) {
-    return checkName("queue", checkPresent("queue", queue));
+    return checkRequiredName("queue", queue);
+  }
+
+  static String checkRequiredName(String field, String text) {
+    return checkName(field, checkPresent(field, text));
   }
 
   static String checkName(String field, String text) {

@@ -21,6 +21,7 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.GroupPhase;
 import dev.wayline.core.proto.GroupTotals;
 import dev.wayline.core.proto.MemberCounts;
+import dev.wayline.core.proto.MemberCountsOrBuilder;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
@@ -80,11 +81,16 @@ public final class GroupCountsTable implements StateMachine {
       groupRoot = GroupIds.getGroupRoot(format, stored.getGroup());
       state = stored.toBuilder();
     }
+
+    boolean isRedriving() {
+      return state.getCountsOrBuilder().getRedrivingCount() > 0;
+    }
   }
 
   private static final class OpenJoin {
     final List<Consumer<Reply>> callbacks = new ArrayList<>();
     GroupPhase phase = GroupPhase.ABSENT;
+    long redriveNumber;
   }
 
   public GroupCountsTable(Root root, CommandSender sender) {
@@ -105,7 +111,7 @@ public final class GroupCountsTable implements StateMachine {
     }
   }
 
-  /** {@code listener} is called regularly for each member with messages of a cancelled group. */
+  /** {@code listener} is called regularly for each member with messages to cancel or to redrive. */
   public void setCleanupListener(Consumer<PartitionRef> listener) {
     cleanupListener = listener;
   }
@@ -114,6 +120,25 @@ public final class GroupCountsTable implements StateMachine {
   public GroupPhase getPhase(PartitionRef member, String group) {
     GroupCounts groupCounts = getCountsByGroup(member).get(group);
     return groupCounts == null ? GroupPhase.ABSENT : groupCounts.state.getPhase();
+  }
+
+  /** Returns a view of the count record, or an empty one if {@code member} has none. */
+  public MemberCountsOrBuilder getRecord(PartitionRef member, String group) {
+    GroupCounts groupCounts = getCountsByGroup(member).get(group);
+    return groupCounts == null ? MemberCounts.getDefaultInstance() : groupCounts.state;
+  }
+
+  /** Returns the {@code redrive_number} of each group that may have dead letters to redrive. */
+  public Map<String, Long> listOpenRedrives(PartitionRef member) {
+    Map<String, Long> numbersByGroup = new LinkedHashMap<>(0);
+    getCountsByGroup(member)
+        .forEach(
+            (group, groupCounts) -> {
+              if (groupCounts.isRedriving()) {
+                numbersByGroup.put(group, groupCounts.state.getRedriveNumber());
+              }
+            });
+    return numbersByGroup;
   }
 
   /** Returns whether {@code member} has a count record of the present group named {@code group}. */
@@ -258,6 +283,7 @@ public final class GroupCountsTable implements StateMachine {
     OpenJoin join = openJoins.get(GroupIds.toRowKey(RowKind.MEMBER_COUNTS, announced));
     if (join != null) {
       join.phase = GroupRules.mergePhases(join.phase, announced.getPhase());
+      join.redriveNumber = Math.max(join.redriveNumber, announced.getRedriveNumber());
     }
     Reply.Builder reply = Reply.newBuilder();
     GroupCounts groupCounts = findCounts(announced);
@@ -266,7 +292,11 @@ public final class GroupCountsTable implements StateMachine {
     } else if (groupCounts != null) {
       groupCounts.state.setPhase(
           GroupRules.mergePhases(groupCounts.state.getPhase(), announced.getPhase()));
+      startRedrive(groupCounts, announced.getRedriveNumber());
       requestCleanup(groupCounts);
+      if (groupCounts.state.getRevision() > 0 && tryAddMemberName(groupCounts.state)) {
+        changedCounts.add(groupCounts);
+      }
       reply.setMemberCounts(
           changedCounts.remove(groupCounts) ? saveRevision(groupCounts) : putRow(groupCounts));
     }
@@ -365,7 +395,10 @@ public final class GroupCountsTable implements StateMachine {
     join.phase = GroupRules.mergePhases(join.phase, reply.getMemberCounts().getPhase());
     GroupCounts previous = getCountsByGroup(request.getMember()).get(request.getGroup());
     if (reply.getMemberCounts().hasMember() && join.phase != GroupPhase.ENDED) {
-      adoptCounts(reply.getMemberCounts().toBuilder().setPhase(join.phase), previous);
+      long redriveNumber = Math.max(join.redriveNumber, reply.getMemberCounts().getRedriveNumber());
+      adoptCounts(
+          reply.getMemberCounts().toBuilder().setPhase(join.phase).setRedriveNumber(redriveNumber),
+          previous);
     } else if (previous != null && !reply.hasFailure()) {
       dropCountsOfAbsentGroup(previous);
     }
@@ -417,7 +450,35 @@ public final class GroupCountsTable implements StateMachine {
     }
   }
 
+  private void startRedrive(GroupCounts groupCounts, long redriveNumber) {
+    MemberCounts.Builder state = groupCounts.state;
+    if (redriveNumber > state.getRedriveNumber()) {
+      state.setRedriveNumber(redriveNumber);
+      if (state.getCounts().getDeadCount() > 0) {
+        state.getCountsBuilder().setRedrivingCount(state.getCounts().getDeadCount());
+        changedCounts.add(groupCounts);
+      }
+    }
+  }
+
+  /** A member's reference has only a digest, but its resident row has its name. */
+  private boolean tryAddMemberName(MemberCounts.Builder state) {
+    if (!state.getMemberName().isEmpty()
+        || !root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      return false;
+    }
+    RowKind kind = GroupIds.isGroup(state.getMember()) ? RowKind.GROUP : RowKind.PARTITION;
+    Entry row =
+        root.getTable().getResident(kind.toKey().withDigest(GroupIds.getDigest(state.getMember())));
+    if (row != null) {
+      state.setMemberName(
+          row.hasGroup() ? row.getGroup().getName() : row.getPartition().getQueue().getName());
+    }
+    return !state.getMemberName().isEmpty();
+  }
+
   private MemberCounts saveRevision(GroupCounts groupCounts) {
+    tryAddMemberName(groupCounts.state);
     groupCounts.state.setRevision(
         Math.max(groupCounts.state.getRevision(), root.getNumberFloor()) + 1);
     MemberCounts saved = putRow(groupCounts);
@@ -448,15 +509,16 @@ public final class GroupCountsTable implements StateMachine {
   }
 
   private void requestCleanup(GroupCounts groupCounts) {
-    if (groupCounts.state.getPhase() == GroupPhase.CANCELLED
-        && membersToClean.add(groupCounts.state.getMember())) {
+    if (groupCounts.state.getPhase() == GroupPhase.CANCELLED || groupCounts.isRedriving()) {
+      membersToClean.add(groupCounts.state.getMember());
       cleanupTimer.cancel();
       cleanupTimer = root.getScope().scheduleTask(0, this::runCleanup);
     }
   }
 
   private void runCleanup() {
-    membersToClean.removeIf(member -> countCancelledMessages(member) == 0);
+    membersToClean.removeIf(
+        member -> countCancelledMessages(member) == 0 && listOpenRedrives(member).isEmpty());
     if (!membersToClean.isEmpty()) {
       cleanupTimer = root.getScope().scheduleTask(CLEANUP_INTERVAL_MILLIS, this::runCleanup);
       List.copyOf(membersToClean).forEach(cleanupListener);

@@ -18,6 +18,9 @@ public enum GroupEvent {
   BECAME_DEAD,
   /** They were redriven, or are about to be deleted. */
   LEFT_DEAD,
+
+  /** A redrive of the group has reached them. */
+  REDRIVEN,
   /** A task or a group may add follow-ups to the group until its {@link #RESERVATION_ENDED}. */
   RESERVATION_STARTED,
   RESERVATION_ENDED;
@@ -35,6 +38,7 @@ public enum GroupEvent {
           subtractStored(counts.setSkippedCount(counts.getSkippedCount() + count), count);
       case BECAME_DEAD -> counts.setDeadCount(counts.getDeadCount() + count);
       case LEFT_DEAD -> counts.setDeadCount(Math.max(0, counts.getDeadCount() - count));
+      case REDRIVEN -> counts.setRedrivingCount(Math.max(0, counts.getRedrivingCount() - count));
       case RESERVATION_STARTED -> counts.setReservationCount(counts.getReservationCount() + count);
       case RESERVATION_ENDED ->
           counts.setReservationCount(Math.max(0, counts.getReservationCount() - count));

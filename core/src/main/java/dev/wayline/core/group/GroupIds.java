@@ -1,5 +1,6 @@
 package dev.wayline.core.group;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
@@ -9,11 +10,15 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The roots and row keys of groups and their members. */
 public final class GroupIds {
+  /** The order of the names' UTF-8 bytes, and so of their rows. */
+  public static final Comparator<String> NAME_ORDER = GroupIds::compareCodePoints;
+
   private GroupIds() {}
 
   /** Differs from the digest of a queue with the same name, because both can be members. */
@@ -66,5 +71,19 @@ public final class GroupIds {
     return toRowKey(kind, memberCounts.getGroup())
         .withDigest(getDigest(memberCounts.getMember()))
         .withInt(memberCounts.getMember().getIndex());
+  }
+
+  /** Returns the key of the row that lists an ended group. */
+  static RowKey toNameKey(String group) {
+    return RowKind.ENDED_GROUP_NAME.toKey().withBytes(ByteString.copyFromUtf8(group));
+  }
+
+  private static int compareCodePoints(String first, String second) {
+    for (int index = 0; index < Math.min(first.length(), second.length()); index++) {
+      if (first.charAt(index) != second.charAt(index)) {
+        return Integer.compare(first.codePointAt(index), second.codePointAt(index));
+      }
+    }
+    return Integer.compare(first.length(), second.length());
   }
 }

@@ -84,6 +84,10 @@ final class GroupMachine {
     return GroupRules.describeGroup(getGroup(), summary);
   }
 
+  GroupRules.Summary getSummary() {
+    return summary;
+  }
+
   boolean hasMembers() {
     return !countsByKey.isEmpty();
   }
@@ -141,7 +145,20 @@ final class GroupMachine {
   }
 
   void closeGroup() {
-    putGroup(GroupRules.raisePhase(getGroup(), GroupPhase.CLOSED));
+    Group.Builder group = GroupRules.raisePhase(getGroup(), GroupPhase.CLOSED).toBuilder();
+    if (group.getPhase() != getGroup().getPhase()) {
+      group.setClosedWallMs(GroupDescriptions.readStorableTime(root));
+    }
+    putGroup(group.build());
+  }
+
+  /** The floor keeps the number above any that the members learned before a rollback. */
+  void redriveGroup() {
+    Group group = getGroup();
+    if (!group.hasFinalCounts()) {
+      long number = Math.max(group.getRedriveNumber(), root.getNumberFloor()) + 1;
+      putGroup(group.toBuilder().setRedriveNumber(number).setIsAnnounced(false).build());
+    }
   }
 
   void cancelGroup(String reason) {
@@ -335,7 +352,7 @@ final class GroupMachine {
   /** A close has been applied, so only a read can report why the group does not finish. */
   private void failReads(Deque<Call> calls, Failure failure) {
     Reply reply = Reply.newBuilder().setFailure(failure).build();
-    Predicate<Call> isRead = call -> call.getCommand().hasGetGroup();
+    Predicate<Call> isRead = call -> !call.getCommand().hasRequest();
     calls.stream().filter(isRead).forEach(call -> root.confirmReply(call, reply));
     calls.removeIf(isRead);
   }
@@ -353,6 +370,13 @@ final class GroupMachine {
   private void storeEnd(ByteString payload) {
     Group group = getGroup();
     Group ended = GroupRules.endGroup(group, summary, canStoreFailure());
+    if (canStoreFailure()) {
+      ended =
+          ended.toBuilder()
+              .setEndedWallMs(root.getClusterTimeMillis())
+              .addAllFinalQueueCounts(GroupDescriptions.countByQueue(countsByKey.values()))
+              .build();
+    }
     root.getTable().putResident(key, getEntry().toBuilder().clearPayload().setGroup(ended).build());
     if (group.getPhase() == GroupPhase.CLOSED) {
       sendFollowUps(payload);
@@ -386,13 +410,19 @@ final class GroupMachine {
   private void archiveGroup(Deque<Call> calls) {
     Group group = getGroup();
     RowKey endedKey = GroupIds.toRowKey(RowKind.ENDED_GROUP, group.getName());
+    RowKey nameKey = GroupIds.toNameKey(group.getName());
     context.retained.loadRows(
-        List.of(endedKey),
+        List.of(endedKey, nameKey),
         () -> true,
         () -> {
           sendStatus(calls);
           context.retained.putRow(
               endedKey, Entry.newBuilder().setGroup(group), Limits.GROUP_RETENTION_MILLIS);
+          if (canStoreFailure()) {
+            Group.Builder listed = group.toBuilder().clearFinalQueueCounts();
+            context.retained.putRow(
+                nameKey, Entry.newBuilder().setGroup(listed), Limits.GROUP_RETENTION_MILLIS);
+          }
           countsByKey.keySet().forEach(root.getTable()::removeResident);
           root.getTable().removeResident(key);
           root.requestCommit();
@@ -402,8 +432,12 @@ final class GroupMachine {
   }
 
   private void sendStatus(Collection<Call> calls) {
-    Reply reply = Reply.newBuilder().setGroupStatus(getStatus()).build();
-    calls.forEach(call -> root.confirmReply(call, reply));
+    for (Call call : calls) {
+      root.confirmReply(
+          call,
+          GroupDescriptions.createReply(
+              root, call.getCommand(), getGroup(), summary, countsByKey.values()));
+    }
   }
 
   private void retryLater(int failureCount, Runnable retry) {
@@ -429,6 +463,7 @@ final class GroupMachine {
         .setMember(member)
         .setPhase(GroupRules.getMemberPhase(group))
         .setIsInherited(group.getIsInherited())
+        .setRedriveNumber(group.getRedriveNumber())
         .build();
   }
 }

@@ -56,6 +56,7 @@ public final class GroupRules {
               .setStoredCount(update.applyAsLong(GroupTotals::getStoredCount))
               .setDeadCount(update.applyAsLong(GroupTotals::getDeadCount))
               .setReservationCount(update.applyAsLong(GroupTotals::getReservationCount))
+              .setRedrivingCount(update.applyAsLong(GroupTotals::getRedrivingCount))
               .build());
     }
   }
@@ -133,8 +134,10 @@ public final class GroupRules {
     if (mayEnd(announced, before) && before.equals(after)) {
       return new End();
     }
-    return new Continue(
-        group.toBuilder().setIsAnnounced(getMemberPhase(group) == announced.getPhase()).build());
+    boolean isAnnounced =
+        getMemberPhase(group) == announced.getPhase()
+            && group.getRedriveNumber() == announced.getRedriveNumber();
+    return new Continue(group.toBuilder().setIsAnnounced(isAnnounced).build());
   }
 
   /** Returns whether the last change of {@code memberCounts} was before the last recovery. */
@@ -196,16 +199,21 @@ public final class GroupRules {
     return GroupStatus.newBuilder()
         .setGroup(group.getName())
         .setState(getStateName(group))
-        .setPendingCount(Math.max(0, countUnfinished(counts) - counts.getDeadCount()))
+        .setPendingCount(Math.max(0, countUnfinished(counts) - countDead(counts)))
         .setDoneCount(counts.getDoneCount())
-        .setDeadCount(counts.getDeadCount())
+        .setDeadCount(countDead(counts))
         .setRemovedCount(counts.getRemovedCount())
         .setSkippedCount(counts.getSkippedCount())
         .setReason(getReason(group, counts))
         .build();
   }
 
-  private static String getStateName(Group group) {
+  /** The dead letters that are being redriven count as pending. */
+  static long countDead(GroupTotals counts) {
+    return Math.max(0, counts.getDeadCount() - counts.getRedrivingCount());
+  }
+
+  static String getStateName(Group group) {
     if (group.getHasFailed()) {
       return "failed";
     }

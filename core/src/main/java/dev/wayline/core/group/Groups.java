@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
-import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
@@ -29,10 +29,10 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
@@ -48,7 +48,7 @@ public final class Groups implements StateMachine {
   private final GroupCountsTable groupCountsTable;
   private final RetainedRows retained;
   private final GroupMachine.Context context;
-  private final Map<String, GroupMachine> machines = new LinkedHashMap<>(0);
+  private final NavigableMap<String, GroupMachine> machines = new TreeMap<>(GroupIds.NAME_ORDER);
 
   /** {@code outbox} takes a group's serialized {@link FollowUps}, and the hash of its name. */
   public Groups(
@@ -86,6 +86,8 @@ public final class Groups implements StateMachine {
   public void applyCall(Call call) {
     if (call.getCommand().hasReportCounts()) {
       recordAllCounts(call);
+    } else if (call.getCommand().hasListGroups()) {
+      new GroupListing(root, machines, call).start();
     } else {
       loadGroup(call, ended -> applyToGroup(call, ended));
     }
@@ -100,6 +102,22 @@ public final class Groups implements StateMachine {
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
     Set<RootId> loadedRoots = new HashSet<>();
     machines.values().forEach(machine -> machine.loadMembers(hasMoved.and(loadedRoots::add)));
+  }
+
+  @Override
+  public void addStatus(ServerStatus.Builder status) {
+    long wallMillis = root.getClusterTimeMillis();
+    machines.values().stream()
+        .filter(
+            machine ->
+                GroupRules.getMemberPhase(machine.getGroup()).getNumber()
+                    <= GroupPhase.CLOSED_VALUE)
+        .map(
+            machine ->
+                GroupDescriptions.summarizeGroup(
+                    machine.getGroup(), machine.getSummary(), wallMillis))
+        .collect(GroupDescriptions.selectMostUrgent())
+        .forEach(status::addGroups);
   }
 
   /** {@code action} gets the call's group if that is paged, and otherwise null. */
@@ -172,11 +190,11 @@ public final class Groups implements StateMachine {
     } else if (machine != null && (!command.hasCreateGroup() || machine.hasMembers())) {
       machine.replyAfterRound(call);
     } else {
-      GroupStatus status =
-          machine != null
-              ? machine.getStatus()
-              : GroupRules.describeGroup(requireNonNull(ended), GroupRules.Summary.EMPTY);
-      root.confirmReply(call, Reply.newBuilder().setGroupStatus(status).build());
+      Group group = machine != null ? machine.getGroup() : requireNonNull(ended);
+      GroupRules.Summary summary =
+          machine != null ? machine.getSummary() : GroupRules.Summary.EMPTY;
+      root.confirmReply(
+          call, GroupDescriptions.createReply(root, command, group, summary, List.of()));
     }
   }
 
@@ -198,6 +216,8 @@ public final class Groups implements StateMachine {
       machine.closeGroup();
     } else if (machine != null && command.hasCancelGroup()) {
       machine.cancelGroup(GroupRules.CANCEL_REASON);
+    } else if (machine != null && command.hasRedriveGroup()) {
+      machine.redriveGroup();
     }
     return Outcomes.ACCEPTED;
   }
@@ -226,6 +246,7 @@ public final class Groups implements StateMachine {
             .setNonce(root.getLoop().getRandom().nextLong())
             .setPhase(GroupPhase.OPEN)
             .setIsAnnounced(true)
+            .setCreatedWallMs(GroupDescriptions.readStorableTime(root))
             .setFingerprint(create.getFingerprint())
             .setIsInherited(root.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5))
             .setRecoveryGeneration(root.getFormat().getRecoveryGeneration())

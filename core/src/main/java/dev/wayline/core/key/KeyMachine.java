@@ -313,9 +313,11 @@ public final class KeyMachine {
       KeyReplies.confirmWithState(
           root, key, call, KeyReplies.reportValidity(key, call, outcome.getToken()));
     } else if (command.hasRenew()) {
+      long token = KeyRules.getHolder(command).getToken();
+      boolean isCancelled =
+          key.getState().getLease().getIsCancelled() && key.getState().getToken() == token;
       effects.confirmReply(
-          call,
-          KeyReplies.reportValidity(key, call, KeyRules.getHolder(command).getToken()).build());
+          call, KeyReplies.reportValidity(key, call, token).setIsCancelled(isCancelled).build());
     } else {
       getIdleTimeGuard().confirmReply(key, call, createReply(key, command, outcome));
     }

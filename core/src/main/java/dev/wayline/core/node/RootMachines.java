@@ -167,6 +167,7 @@ final class RootMachines implements MachineFactory {
     public void addStatus(ServerStatus.Builder status) {
       keys.addStatus(status);
       getEntity(Entity.PARTITION).addStatus(status);
+      getEntity(Entity.GROUP).addStatus(status);
     }
 
     private StateMachine getEntity(Entity entity) {

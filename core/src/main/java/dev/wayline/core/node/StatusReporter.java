@@ -6,9 +6,11 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.async.Join;
+import dev.wayline.core.group.GroupDescriptions;
 import dev.wayline.core.metrics.StatusHistory;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.PeerTransport;
@@ -151,7 +153,11 @@ final class StatusReporter {
       loop.getQueuesList()
           .forEach(counts -> queues.merge(counts.getQueue(), counts, QueueCounts::mergeCounts));
     }
-    return status.putAllMemoryBytes(memoryBytes).addAllQueues(queues.values());
+    List<GroupDescription> groups =
+        loops.stream()
+            .flatMap(loop -> loop.getGroupsList().stream())
+            .collect(GroupDescriptions.selectMostUrgent());
+    return status.putAllMemoryBytes(memoryBytes).addAllQueues(queues.values()).addAllGroups(groups);
   }
 
   private void queryPeer(

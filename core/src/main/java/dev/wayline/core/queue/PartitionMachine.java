@@ -13,6 +13,7 @@ import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.admin.CancelCleaner;
+import dev.wayline.core.queue.admin.GroupRedriver;
 import dev.wayline.core.queue.admin.PartitionAdministration;
 import dev.wayline.core.queue.admin.QueueReopener;
 import dev.wayline.core.queue.delivery.ConsumerQueue;
@@ -50,7 +51,7 @@ final class PartitionMachine {
   final Enqueuer enqueuer;
   final Settlement settlement;
   final PartitionAdministration administration;
-  final CancelCleaner cancelCleaner;
+
   private final RootView root;
   private final Effects effects;
 
@@ -100,7 +101,8 @@ final class PartitionMachine {
             this::updateQueue);
     settlement = consumers.settlement;
 
-    cancelCleaner = new CancelCleaner(partition, scheduler);
+    var _ = new CancelCleaner(partition, scheduler);
+    var _ = new GroupRedriver(partition, scheduler);
     administration =
         new PartitionAdministration(partition, consumers, outbox, this::applyPendingChanges);
     var _ = new QueueReopener(partition, scheduler, this::updateQueue);
@@ -249,7 +251,7 @@ final class PartitionMachine {
     startJobs();
   }
 
-  private void startJobs() {
+  void startJobs() {
     mover.planSpreading();
     partition.jobs.startJobs();
   }

@@ -92,11 +92,7 @@ public final class Partitions implements StateMachine {
     root.getScope()
         .addCloseListener(() -> machines.values().forEach(PartitionMachine::onRootClosed));
     groupCountsTable.setCleanupListener(
-        member ->
-            loadMachine(
-                GroupIds.getDigest(member),
-                machine -> machine.cancelCleaner.startIfNeeded(),
-                _ -> {}));
+        member -> loadMachine(GroupIds.getDigest(member), PartitionMachine::startJobs, _ -> {}));
   }
 
   @Override

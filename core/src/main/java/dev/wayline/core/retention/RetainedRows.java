@@ -34,7 +34,7 @@ public final class RetainedRows extends PagedScan {
   public static final RowKey TOTALS_KEY = RowKind.RETENTION_TOTALS.toKey();
 
   private static final RowKey START_KEY = RowKind.UNIQUE_ID.toKey();
-  private static final RowKey END_KEY = RowKind.ENDED_GROUP.toKey().getPrefixEnd();
+  private static final RowKey END_KEY = RowKind.ENDED_GROUP_NAME.toKey().getPrefixEnd();
   private static final long CHECK_INTERVAL_MILLIS = 10_000;
   private static final int BLOCKS_PER_SCAN_PAGE = 4;
 

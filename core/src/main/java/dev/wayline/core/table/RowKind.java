@@ -24,9 +24,10 @@ public enum RowKind {
   MEMBER_COUNTS(22),
   KEY_LOCK(23),
   RETENTION_TOTALS(24),
-  // One scan covers these two kinds, whose rows have an expiry.
+  // One scan covers these three kinds, whose rows have an expiry.
   UNIQUE_ID(25),
   ENDED_GROUP(26),
+  ENDED_GROUP_NAME(27),
   QUEUE(11),
   DELETED_QUEUE(12),
   ROOT_QUEUE(13);

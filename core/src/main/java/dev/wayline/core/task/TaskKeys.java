@@ -92,6 +92,12 @@ public final class TaskKeys implements KeyMachine.TaskLeaseListener {
         }
         effects.sendReply(call, Reply.getDefaultInstance());
       }
+      case CANCEL_TASK -> {
+        if (KeyRules.isHolder(key.getState(), command.getCancelTask(), true)) {
+          key.putEntry(TaskRules.markCancelled(key.getEntry()));
+        }
+        effects.confirmReply(call, Reply.getDefaultInstance());
+      }
       case REVOKE -> revokeLease(key, call);
       case AWAIT_RELEASE -> {
         onKeyRequested(key);

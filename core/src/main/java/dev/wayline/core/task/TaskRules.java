@@ -57,6 +57,12 @@ public final class TaskRules {
     return next.build();
   }
 
+  static Entry markCancelled(Entry key) {
+    Entry.Builder next = key.toBuilder();
+    next.getKeyBuilder().getLeaseBuilder().setIsCancelled(true);
+    return next.build();
+  }
+
   static KeyAnswer answerCheck(KeyState key, TaskResult result, Holder holder) {
     if (KeyRules.isHolder(key, holder, true)) {
       return KeyAnswer.LEASE;

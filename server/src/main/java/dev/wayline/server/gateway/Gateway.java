@@ -25,7 +25,7 @@ import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.server.connection.ClientConnection;
 import dev.wayline.server.metrics.Metrics;
 import dev.wayline.server.security.Authorization;
-import dev.wayline.server.security.KeyListingScope;
+import dev.wayline.server.security.ListingScope;
 import dev.wayline.server.security.RefusedException;
 import java.util.HashSet;
 import java.util.List;
@@ -137,7 +137,7 @@ public final class Gateway {
       call.handle =
           service.call(
               deductHeldTime(
-                  KeyListingScope.narrowRequest(caller.principal(), request),
+                  ListingScope.narrowRequest(caller.principal(), request),
                   caller.connection().getHeldMillis(nowMillis)),
               nowMillis,
               ResultFilter.wrapCallback(service, caller.principal(), request, call));

@@ -1,7 +1,7 @@
 package dev.wayline.server.gateway;
 
 import dev.wayline.api.v1.ClusterStatus;
-import dev.wayline.api.v1.ListKeysResponse;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.QueueDescription;
@@ -9,7 +9,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Service;
 import dev.wayline.server.security.Authorization;
-import dev.wayline.server.security.KeyListingScope;
+import dev.wayline.server.security.ListingScope;
 import dev.wayline.server.security.Principal;
 import java.util.function.Consumer;
 
@@ -34,6 +34,8 @@ final class ResultFilter implements Consumer<Response> {
     return request.hasListQueues()
             || request.hasListMessages()
             || request.hasListKeys()
+            || request.hasListGroups()
+            || request.hasDescribeGroup()
             || request.hasListKeyPolicies()
             || request.hasGetClusterStatus()
         ? new ResultFilter(service, caller, request, callback)
@@ -47,10 +49,11 @@ final class ResultFilter implements Consumer<Response> {
     } else if (response.hasListMessages()) {
       ListMessagesResponse page = Authorization.filterMessages(caller, response.getListMessages());
       callback.accept(Response.newBuilder().setListMessages(page).build());
-    } else if (response.hasListKeys()) {
-      ListKeysResponse page =
-          KeyListingScope.continueListing(caller, request.getListKeys(), response.getListKeys());
-      callback.accept(Response.newBuilder().setListKeys(page).build());
+    } else if (response.hasListKeys() || response.hasListGroups()) {
+      callback.accept(ListingScope.continueListing(caller, request, response));
+    } else if (response.hasDescribeGroup()) {
+      GroupDescription group = Authorization.filterGroup(caller, response.getDescribeGroup());
+      callback.accept(Response.newBuilder().setDescribeGroup(group).build());
     } else if (response.hasListKeyPolicies()) {
       var policies = Authorization.filterPolicies(caller, response.getListKeyPolicies());
       callback.accept(Response.newBuilder().setListKeyPolicies(policies).build());

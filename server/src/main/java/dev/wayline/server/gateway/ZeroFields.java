@@ -8,6 +8,7 @@ import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.ListGroupsRequest;
 import dev.wayline.api.v1.ListKeysRequest;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.NewMessage;
@@ -46,6 +47,8 @@ public final class ZeroFields {
       case AckRequest request -> checkNext(request.getNext());
       case CompleteRequest request -> checkNext(request.getNext());
       case ListKeysRequest request ->
+          checkField("page_size", request.hasPageSize(), request.getPageSize());
+      case ListGroupsRequest request ->
           checkField("page_size", request.hasPageSize(), request.getPageSize());
       case ListMessagesRequest request ->
           checkField("page_size", request.hasPageSize(), request.getPageSize());

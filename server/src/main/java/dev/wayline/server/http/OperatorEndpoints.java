@@ -32,15 +32,26 @@ final class OperatorEndpoints {
   /** The page holds no data: its script fetches {@code /v1/cluster} with the viewer's token. */
   private final Map<String, StaticContent> publicContent =
       Map.of(
-          "/", loadResource("status.html", "text/html"),
-          "/status.js", loadResource("status.js", "text/javascript"),
-          "/status-charts.js", loadResource("status-charts.js", "text/javascript"),
-          "/status-details.js", loadResource("status-details.js", "text/javascript"),
-          "/status-elements.js", loadResource("status-elements.js", "text/javascript"),
-          "/status-overview.js", loadResource("status-overview.js", "text/javascript"),
-          "/status.css", loadResource("status.css", "text/css"),
-          "/healthz", new StaticContent("text/plain", ByteString.copyFromUtf8("ok\n")),
-          "/readyz", new StaticContent("text/plain", ByteString.copyFromUtf8("ready\n")));
+          "/",
+          loadResource("status.html", "text/html"),
+          "/status.js",
+          loadResource("status.js", "text/javascript"),
+          "/status-charts.js",
+          loadResource("status-charts.js", "text/javascript"),
+          "/status-details.js",
+          loadResource("status-details.js", "text/javascript"),
+          "/status-elements.js",
+          loadResource("status-elements.js", "text/javascript"),
+          "/status-groups.js",
+          loadResource("status-groups.js", "text/javascript"),
+          "/status-overview.js",
+          loadResource("status-overview.js", "text/javascript"),
+          "/status.css",
+          loadResource("status.css", "text/css"),
+          "/healthz",
+          new StaticContent("text/plain", ByteString.copyFromUtf8("ok\n")),
+          "/readyz",
+          new StaticContent("text/plain", ByteString.copyFromUtf8("ready\n")));
 
   private record StaticContent(String contentType, ByteString body) {}
 

@@ -1,6 +1,7 @@
 package dev.wayline.server.metrics;
 
 import dev.wayline.api.v1.GetQueueResponse;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.ServerStatus;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -87,7 +88,34 @@ final class StatusMetrics {
     }
     snapshots.add(depths.build());
     snapshots.add(ages.build());
+    snapshots.addAll(createRunSnapshots(status));
     return snapshots;
+  }
+
+  private static List<MetricSnapshot> createRunSnapshots(ServerStatus status) {
+    GaugeSnapshot.Builder pauses =
+        GaugeSnapshot.builder()
+            .name("wayline_queue_paused")
+            .help("1 while a queue with messages is paused.");
+    GaugeSnapshot.Builder failures =
+        GaugeSnapshot.builder()
+            .name("wayline_queue_failed_attempts")
+            .help("Most failed attempts of one message that was retried in the last 10 minutes.");
+    for (GetQueueResponse queue : status.getQueuesList()) {
+      Labels labels = Labels.of("queue", queue.getQueue());
+      pauses.dataPoint(createPoint(labels, queue.hasPauseReason() ? 1 : 0));
+      failures.dataPoint(createPoint(labels, queue.getRecentFailedAttempts()));
+    }
+    GaugeSnapshot.Builder ages =
+        GaugeSnapshot.builder()
+            .name("wayline_group_age_seconds")
+            .help(
+                "Age of up to 50 open or closed groups: those with dead letters, then the oldest.");
+    for (GroupDescription group : status.getGroupsList()) {
+      ages.dataPoint(
+          createPoint(Labels.of("group", group.getStatus().getGroup()), group.getAgeMs() / 1e3));
+    }
+    return List.of(pauses.build(), failures.build(), ages.build());
   }
 
   private static List<MetricSnapshot> createHealthSnapshots(ServerStatus status) {

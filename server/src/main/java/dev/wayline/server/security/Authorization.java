@@ -10,8 +10,10 @@ import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.DeleteKeyPolicyRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.KeyPolicy;
 import dev.wayline.api.v1.ListKeyPoliciesResponse;
+import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.PutKeyPolicyRequest;
@@ -61,6 +63,11 @@ public final class Authorization {
               .addAllQueues(
                   Iterables.filter(
                       server.getQueuesList(), queue -> caller.coversQueue(queue.getQueue())))
+              .clearGroups()
+              .addAllGroups(
+                  Iterables.filter(
+                      server.getGroupsList(),
+                      group -> caller.coversQueue(group.getStatus().getGroup())))
               .clearContendedLeases()
               .addAllContendedLeases(
                   Iterables.filter(
@@ -92,6 +99,28 @@ public final class Authorization {
     return filtered.build();
   }
 
+  /** Returns {@code group} without the queues, groups and keys outside the caller's prefixes. */
+  public static GroupDescription filterGroup(Principal caller, GroupDescription group) {
+    GroupDescription.Builder filtered =
+        group.toBuilder()
+            .clearQueues()
+            .addAllQueues(
+                Iterables.filter(
+                    group.getQueuesList(), each -> caller.coversQueue(each.getQueue())))
+            .clearAwaitedGroups()
+            .addAllAwaitedGroups(
+                Iterables.filter(group.getAwaitedGroupsList(), caller::coversQueue))
+            .clearAwaitedMessages();
+    for (ListedMessage message : group.getAwaitedMessagesList()) {
+      if (caller.coversQueue(message.getQueue())) {
+        boolean showsKey =
+            caller.rights().compareTo(Rights.WRITE) >= 0 || caller.coversKey(message.getKey());
+        filtered.addAwaitedMessages(showsKey ? message : message.toBuilder().clearKey().build());
+      }
+    }
+    return filtered.build();
+  }
+
   /** Returns the policies that can apply to one of the caller's keys. */
   public static ListKeyPoliciesResponse filterPolicies(
       Principal caller, ListKeyPoliciesResponse response) {
@@ -110,6 +139,11 @@ public final class Authorization {
       throws RefusedException {
     boolean hasRights = caller.rights().compareTo(required) >= 0;
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (message instanceof ListMessagesRequest
+          && field.hasPresence()
+          && !message.hasField(field)) {
+        continue; // An absent filter names nothing.
+      }
       if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
         if (field.isRepeated()) {
           for (Object element : (List<?>) message.getField(field)) {

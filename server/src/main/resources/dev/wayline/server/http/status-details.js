@@ -2,7 +2,7 @@
 
 import {
   createElement, createHolder, createLink, createName, createSummary, createTable, createText, createWarning,
-  formatCount, formatDuration,
+  encodeSegment, formatCount, formatDuration, formatTime,
 } from "./status-elements.js";
 
 const PAGE_SIZE = 50;
@@ -11,7 +11,7 @@ const MAX_BODY_LENGTH = 4096;
 const LABELS_BY_STATE = { ready: "Ready", blocked: "Blocked", in_flight: "In flight", delayed: "Delayed", dead: "Dead" };
 
 /** Skips the pages whose list `field` is empty. */
-async function fetchPage(callApi, path, parameters, field) {
+export async function fetchPage(callApi, path, parameters, field) {
   let page = { next_page_token: parameters.page_token ?? "" };
   for (let count = 0; count < MAX_EMPTY_PAGE_COUNT; count++) {
     page = await callApi(path, { ...parameters, page_size: PAGE_SIZE, page_token: page.next_page_token });
@@ -20,7 +20,7 @@ async function fetchPage(callApi, path, parameters, field) {
   return page;
 }
 
-function createPageLink(parameters, page) {
+export function createPageLink(parameters, page) {
   const link = createLink("Next page", { ...parameters, page_token: page.next_page_token });
   return createElement("p", page.next_page_token ? link : [], { id: "next-page" });
 }
@@ -37,44 +37,60 @@ function createBody({ body, error }) {
   }
 }
 
-function createMessageTable(messages, state) {
-  const formatAttributes = ({ attributes }) => Object.entries(attributes).map((pair) => pair.join("=")).join("\n");
-  return createTable("messages", messages, "No message is in this state.", [
+function describeAttempt({ attempt, owner, start_time_ms: startMillis, duration_ms: durationMillis }, outcome) {
+  return `${attempt}. ${owner || "(unnamed)"}, ${formatTime(startMillis)}, ${formatDuration(durationMillis)}: ${outcome}`;
+}
+
+function createAttempts({ attempts, running_attempt: running }) {
+  const lines = attempts.map((attempt) => describeAttempt(attempt, attempt.error.split("\n")[0] || "returned"));
+  return createText([...(running ? [describeAttempt(running, "running")] : []), ...lines.reverse()].join("\n"));
+}
+
+/** Returns the columns of every table of messages, with `middleColumns` before the attempts. */
+export function createMessageColumns(...middleColumns) {
+  return [
     ["ID", (message) => message.message_id],
     ["Key", ({ key }) => (key ? createLink(createName(key), { key }) : ""), "text"],
-    ["Priority", (message) => message.priority],
-    ["Group", (message) => createName(message.group), "text"],
+    ...middleColumns,
     ["Attempts", (message) => formatCount(message.attempt)],
+    ["Last attempts", createAttempts, "text"],
+    ["Last error", (message) => createText(message.last_error), "text"],
+  ];
+}
+
+function createMessageTable(messages, state) {
+  const formatAttributes = ({ attributes }) => Object.entries(attributes).map((pair) => pair.join("=")).join("\n");
+  return createTable("messages", messages, "No message is in this state.", createMessageColumns(
+    ["Priority", (message) => message.priority],
+    ["Group", ({ group }) => (group ? createLink(createName(group), { group }) : ""), "text"],
     state === "delayed"
       ? ["Ready in", (message) => formatDuration(message.delay_ms)]
       : ["Age", (message) => formatDuration(message.age_ms)],
     ["Body", createBody, "text"],
     ["Attributes", (message) => createText(formatAttributes(message)), "text"],
-    ["Last error", (message) => createText(message.last_error), "text"],
-  ]);
+  ));
 }
 
-export async function loadQueue(callApi, { queue, state = "ready", page_token: pageToken }) {
-  if (queue === "." || queue === "..") {
-    throw new Error("A browser removes this queue's name from a path. Use `wayline queue messages`.");
-  }
-  const path = `queues/${encodeURIComponent(queue)}`;
+export async function loadQueue(callApi, { queue, group, state = "ready", page_token: pageToken }) {
+  const path = `queues/${encodeSegment(queue)}`;
+  const filter = group ? { group } : {};
   const [counts, page] = await Promise.all([
     callApi(path),
-    fetchPage(callApi, `${path}/messages`, { state, page_token: pageToken }, "messages"),
+    fetchPage(callApi, `${path}/messages`, { ...filter, state, page_token: pageToken }, "messages"),
   ]);
   counts.ready_count -= counts.blocked_count;
   return [
     createElement("h2", ["Queue ", createName(queue)]),
+    createElement("p", counts.pause_reason ? createWarning(["Paused: ", createName(counts.pause_reason)]) : []),
     createSummary([
       ...Object.entries(LABELS_BY_STATE).map(([name, label]) =>
-        [label, createLink(formatCount(counts[`${name}_count`]), { queue, state: name })]),
+        [label, createLink(formatCount(counts[`${name}_count`]), { queue, ...filter, state: name })]),
       ["Waiting consumers", formatCount(counts.consumer_count)],
       ["Partitions", formatCount(counts.partition_count)],
     ]),
-    createElement("h2", LABELS_BY_STATE[state]),
+    createElement("h2", [LABELS_BY_STATE[state], ...(group ? [" in ", createLink(createName(group), { group })] : [])]),
     createMessageTable(page.messages, state),
-    createPageLink({ queue, state }, page),
+    createPageLink({ queue, ...filter, state }, page),
   ];
 }
 

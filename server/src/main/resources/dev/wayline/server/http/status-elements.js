@@ -17,6 +17,14 @@ export function formatDuration(millis) {
   return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
 }
 
+export const formatTime = (epochMillis) => (epochMillis ? new Date(Number(epochMillis)).toLocaleString() : "");
+
+/** Returns the name of a queue or a group as a segment of a path. */
+export function encodeSegment(name) {
+  if (name === "." || name === "..") throw new Error("A browser removes this name from a path. Use the command line.");
+  return encodeURIComponent(name);
+}
+
 /** `content` is a string, a node, or an array of those. */
 export function createElement(tagName, content = [], properties = {}) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -35,6 +43,7 @@ function revealCharacters(text, pattern) {
 export const createName = (name) => createElement("bdi", revealCharacters(name, INVISIBLE_IN_NAME));
 export const createText = (text) => createElement("pre", revealCharacters(text, INVISIBLE_IN_TEXT));
 export const createWarning = (content) => createElement("span", content, { className: "warning" });
+export const createDeadCount = (count) => (count > 0 ? createWarning(formatCount(count)) : "0");
 export const createHolder = (lease) => [createName(lease.owner || "(unnamed)"), lease.revoked ? " (revoked)" : ""];
 
 /** Links to the view that `parameters` select. */

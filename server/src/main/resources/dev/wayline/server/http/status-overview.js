@@ -1,16 +1,20 @@
-// The first view: servers, queues and contended leases.
+// The first view: servers, groups, queues and contended leases.
 
 import { SAMPLE_INTERVAL_MILLIS, createCharts } from "./status-charts.js";
 import {
-  createElement, createHolder, createLink, createName, createSummary, createTable, createWarning, formatCount,
-  formatDuration, sumValues,
+  createDeadCount, createElement, createHolder, createLink, createName, createSummary, createTable, createWarning,
+  formatCount, formatDuration, sumValues,
 } from "./status-elements.js";
+import { createGroupTable } from "./status-groups.js";
 
 // The request prices of S3 Standard. StatusMetrics.java has the same two.
 const DOLLARS_PER_WRITE = 5e-6;
 const DOLLARS_PER_READ = 0.4e-6;
 // A consumer can be between two calls, or on its way from another partition, for this long.
 const MAX_CONSUMER_GAP_MILLIS = 2000;
+// As in the alert WaylineTaskFailing.
+const MIN_FAILURE_COUNT = 5;
+const MAX_GROUP_COUNT = 20;
 
 let previousServers = new Map();
 let charts = null;
@@ -18,7 +22,6 @@ let chartsExpiryMillis = 0;
 
 const getCounter = (server, name) => Number(server.counters[name] ?? 0);
 const formatDollars = (dollars) => `$${dollars.toFixed(dollars < 1 ? 4 : 2)}`;
-const createDeadCount = (count) => (count > 0 ? createWarning(formatCount(count)) : "0");
 
 function computeCost(server) {
   const writeCount = getCounter(server, "store_writes") + getCounter(server, "store_lists");
@@ -43,7 +46,21 @@ function mergeParts(name, parts) {
   counts.ready = sumField("ready") - counts.blocked;
   const lacksConsumer =
     counts.ready > 0 && sumField("consumer") + counts.in_flight === 0 && oldestAgeMillis > MAX_CONSUMER_GAP_MILLIS;
-  return { name, counts, oldestAgeMillis, lacksConsumer, needsAttention: lacksConsumer || counts.dead > 0 };
+  const pauseReason = parts.find((part) => part.pause_reason)?.pause_reason;
+  const failureCount = Math.max(...parts.map((part) => part.recent_failed_attempts ?? 0));
+  const warnings = [
+    pauseReason ? `paused: ${pauseReason}` : lacksConsumer && "no consumer",
+    failureCount >= MIN_FAILURE_COUNT && `a message failed ${failureCount} times`,
+  ].filter(Boolean);
+  return { name, counts, oldestAgeMillis, warnings, needsAttention: warnings.length > 0 || counts.dead > 0 };
+}
+
+/** During a change of owner, two servers can report a group. */
+function mergeGroups(servers) {
+  const groupsByName = new Map(servers.flatMap((server) => server.groups ?? []).map((group) => [group.status.group, group]));
+  return Array.from(groupsByName.values()).sort((left, right) =>
+    (right.status.dead_count > 0) - (left.status.dead_count > 0)
+    || (left.created_time_ms ?? 0) - (right.created_time_ms ?? 0)).slice(0, MAX_GROUP_COUNT);
 }
 
 /** The queues that need attention are first, because the table is limited. */
@@ -95,7 +112,7 @@ function createQueueTable(queues) {
     (counts[state] > 0 ? createLink(createCount(counts[state]), { queue: name, state }) : "0");
   return createTable("queues", queues, "Every queue is empty.", [
     ["Queue", ({ name }) => createLink(createName(name), { queue: name }), "text"],
-    ["", (queue) => (queue.lacksConsumer ? createWarning("no consumer") : "")],
+    ["", (queue) => createWarning(createName(queue.warnings.join("; "))), "text"],
     ["Ready", linkCount("ready")],
     ["Blocked", linkCount("blocked")],
     ["In flight", linkCount("in_flight")],
@@ -131,6 +148,8 @@ export async function loadOverview(callApi) {
   return [
     summary,
     charts.cloneNode(true),
+    createElement("h2", ["Runs ", createLink("(all groups)", { groups: "" })]),
+    createGroupTable(mergeGroups(servers), "No group is open or closed."),
     createElement("h2", "Queues"),
     createQueueTable(queues),
     createElement("h2", "Servers"),

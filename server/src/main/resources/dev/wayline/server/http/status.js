@@ -1,6 +1,7 @@
 // Shows the view that the URL's fragment selects. The page only reads.
 
 import { loadKey, loadKeys, loadQueue } from "./status-details.js";
+import { loadGroup, loadGroups } from "./status-groups.js";
 import { loadOverview } from "./status-overview.js";
 
 const REFRESH_MILLIS = 2000;
@@ -27,6 +28,8 @@ async function callApi(path, parameters = {}) {
 
 function selectView(parameters) {
   if ("queue" in parameters) return loadQueue;
+  if ("group" in parameters) return loadGroup;
+  if ("groups" in parameters) return loadGroups;
   if ("key" in parameters) return loadKey;
   return "prefix" in parameters ? loadKeys : loadOverview;
 }
@@ -78,6 +81,9 @@ getElement("#login").addEventListener("submit", (event) => {
 getElement("#key-search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = new URLSearchParams(new FormData(event.target));
+});
+getElement("#list-groups").addEventListener("click", () => {
+  location.hash = new URLSearchParams({ groups: getElement("#prefix").value });
 });
 getElement("#refresh").addEventListener("click", refreshView);
 window.addEventListener("hashchange", () => {

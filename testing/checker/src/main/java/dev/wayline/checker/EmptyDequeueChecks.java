@@ -5,14 +5,17 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.checker.proto.Violation.Check;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Checks that no dequeue is empty while a message is ready for its first delivery. With {@code
- * has_withheld_messages}, that may be a task, or any message of a queue with {@code max_in_flight}.
+ * has_withheld_messages}, that may be a task, or any message of a queue with {@code max_in_flight}
+ * or a pause.
  */
 final class EmptyDequeueChecks {
   private EmptyDequeueChecks() {}
@@ -23,7 +26,10 @@ final class EmptyDequeueChecks {
             .map(configuration -> configuration.request.getConfigureQueue())
             .filter(configuration -> configuration.getSettings().getMaxInFlight() > 0)
             .map(configuration -> configuration.getQueue())
-            .collect(toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    history
+        .listRequests(OperationCase.PAUSE_QUEUE)
+        .forEach(pause -> limitedQueues.add(pause.request.getPauseQueue().getQueue()));
     Set<RecordedRequest> deliveringRequests =
         history.messagesByBodyId.values().stream()
             .flatMap(message -> message.receipts.stream())

@@ -59,6 +59,7 @@ public final class PipelineChecker {
     GroupChecks.checkGroups(history);
     UniqueIdChecks.checkUniqueIds(history);
     QueueSettingChecks.checkQueues(history);
+    new OperatorChecks(history).runChecks();
     UnreportedGrantChecks.checkOwners(history);
     UnreportedGrantChecks.checkAttempts(history);
     EmptyDequeueChecks.checkDequeues(history);

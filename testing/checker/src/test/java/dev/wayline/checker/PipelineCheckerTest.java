@@ -13,19 +13,30 @@ import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.DequeueResponse;
+import dev.wayline.api.v1.DescribeGroupRequest;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.ListGroupsRequest;
+import dev.wayline.api.v1.ListGroupsResponse;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PauseQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.ReceiptResult;
+import dev.wayline.api.v1.ReceiptsResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.checker.proto.Violation;
 import dev.wayline.checker.proto.Violation.Check;
 import java.util.List;
@@ -236,6 +247,90 @@ final class PipelineCheckerTest {
     acknowledgeTask(deliverTask(enqueueTask("1", NewMessage.newBuilder())));
     deliverTask(enqueueTask("2", NewMessage.newBuilder()));
     assertOnlyViolation(check, () -> deliverTask(enqueueTask("3", NewMessage.newBuilder())));
+  }
+
+  @Test
+  void findsADeliveryDuringAPause() {
+    Request.Builder pause =
+        Request.newBuilder().setPauseQueue(PauseQueueRequest.newBuilder().setQueue(QUEUE));
+    recordCall(pause, Response.newBuilder());
+    recordCall(
+        Request.newBuilder().setResumeQueue(ResumeQueueRequest.newBuilder().setQueue(QUEUE)),
+        Response.newBuilder());
+    deliverTask(enqueueTask("1", NewMessage.newBuilder()));
+    recordCall(pause, Response.newBuilder());
+    assertOnlyViolation(
+        Check.TOO_MANY_IN_FLIGHT, () -> deliverTask(enqueueTask("2", NewMessage.newBuilder())));
+  }
+
+  @Test
+  void findsAGroupPageThatLacksAGroupOrRepeatsOne() {
+    var creation =
+        CreateGroupRequest.newBuilder().setGroup(GROUP).addFailureFollowUps(FollowUp.newBuilder());
+    recordCall(Request.newBuilder().setCreateGroup(creation), Response.newBuilder());
+    var listed = GroupDescription.newBuilder().setStatus(GroupStatus.newBuilder().setGroup(GROUP));
+    Request.Builder listing = Request.newBuilder().setListGroups(ListGroupsRequest.newBuilder());
+    recordCall(
+        listing,
+        Response.newBuilder().setListGroups(ListGroupsResponse.newBuilder().addGroups(listed)));
+    assertOnlyViolation(Check.KEY_NOT_LISTED, () -> recordCall(listing, Response.newBuilder()));
+
+    recordCall(
+        listing,
+        Response.newBuilder()
+            .setListGroups(ListGroupsResponse.newBuilder().addGroups(listed).addGroups(listed)));
+    assertThat(checker.checkDrainedHistory().getViolationsList())
+        .extracting(Violation::getCheck)
+        .contains(Check.MALFORMED_RESPONSE);
+  }
+
+  @Test
+  void findsQueueCountsThatDifferFromTheGroups() {
+    var creation =
+        CreateGroupRequest.newBuilder().setGroup(GROUP).addFailureFollowUps(FollowUp.newBuilder());
+    recordCall(Request.newBuilder().setCreateGroup(creation), Response.newBuilder());
+    var description =
+        GroupDescription.newBuilder()
+            .setCreatedTimeMs(1)
+            .setStatus(GroupStatus.newBuilder().setGroup(GROUP).setDoneCount(1));
+    assertOnlyViolation(
+        Check.WRONG_GROUP_COUNTS,
+        () ->
+            recordCall(
+                Request.newBuilder().setDescribeGroup(DescribeGroupRequest.newBuilder()),
+                Response.newBuilder().setDescribeGroup(description)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, ''", "key, other"})
+  void findsAListedMessageWithAnotherKeyOrWorker(String key, String owner) {
+    Delivery task = deliverTask(enqueueTask("1", NewMessage.newBuilder()));
+    var page = ListMessagesResponse.newBuilder();
+    page.addMessagesBuilder()
+        .setBody(task.getBody())
+        .setKey("key")
+        .addAttemptsBuilder()
+        .setOwner(owner);
+    assertOnlyViolation(
+        Check.WRONG_CONTENT,
+        () ->
+            recordCall(
+                Request.newBuilder().setListMessages(ListMessagesRequest.newBuilder().setKey(key)),
+                Response.newBuilder().setListMessages(page)));
+  }
+
+  @Test
+  void findsARenewalThatReportsACancelWithoutOne() {
+    Delivery task = deliverTask(startGroup());
+    var results =
+        ReceiptsResponse.newBuilder().addResults(ReceiptResult.newBuilder().setIsCancelled(true));
+    assertOnlyViolation(
+        Check.UNEXPLAINED_EFFECT,
+        () ->
+            recordCall(
+                Request.newBuilder().setExtend(ExtendRequest.newBuilder()),
+                Response.newBuilder().setExtend(results),
+                task));
   }
 
   private void recordEmptyDequeue(boolean hasWithheldMessages) {

@@ -13,7 +13,7 @@ class AlertRulesTest extends CliFixture {
   @ParameterizedTest
   @ValueSource(strings = {"deploy/prometheus-alerts.yaml", "deploy/grafana-dashboard.json"})
   void serversExportEveryMetricThatAQueryUses(String file) throws Exception {
-    shell.runScript("wayline queue enqueue queue body");
+    shell.runScript("wayline group create night; wayline queue enqueue queue body");
     String urls = String.join(",", cluster.getEndpoints());
     String metrics = shell.runScript("curl --silent --fail 'http://{" + urls + "}/metrics'");
 

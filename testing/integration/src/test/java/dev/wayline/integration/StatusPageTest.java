@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,8 +45,15 @@ class StatusPageTest {
         """
         queue='imports/#1?'
         wayline queue configure "$queue" --max-attempts 1
-        wayline queue enqueue "$queue" "body $MARKUP" --key users/failing --attribute trace=7
-        wayline queue dequeue "$queue" --wait 1m --json | jq -r '.messages[].receipt' |
+        wayline group create "runs/$MARKUP"
+        wayline group create runs/yesterday
+        wayline group close runs/yesterday
+        wayline queue enqueue "$queue" "done" --group "runs/$MARKUP"
+        wayline work "$queue" --max-messages 1 -- true
+        wayline queue enqueue "$queue" "body $MARKUP" --key users/failing --attribute trace=7 --group "runs/$MARKUP"
+        wayline queue enqueue stopped body --delay 1d
+        wayline queue pause stopped --reason "INC-42 $MARKUP"
+        wayline queue dequeue "$queue" --owner host-7:42 --wait 1m --json | jq -r '.messages[].receipt' |
           xargs wayline queue nack "$queue" --error "error $MARKUP"
         jq -nc 'range(60) | {body_text: "row \\(.)"}' | wayline queue enqueue-batch $'re\\xe2\\x80\\x8bports a '
 
@@ -93,6 +101,35 @@ class StatusPageTest {
     browser.clickElement("#messages a");
     browser.awaitText(
         "main", "Key users/failing Holder none Token [1-9][0-9]* .* The key has no state");
+  }
+
+  @Test
+  void stuckRunLeadsToItsDeadLettersErrorInTwoClicks() throws Exception {
+    browser.awaitText("#groups", Pattern.quote("runs/" + MARKUP + " open 1 of 2 0 1"));
+
+    browser.clickElement("#groups a");
+    assertThat(browser.awaitText("#messages", "dead"))
+        .contains("imports/#1?", "users/failing", "1. host-7:42", "error " + MARKUP);
+
+    browser.clickElement("#messages a");
+    assertThat(browser.awaitText("main", "Dead in runs/"))
+        .contains("body " + MARKUP, "error " + MARKUP);
+  }
+
+  @Test
+  void groupsAreListedByPrefixAndState() throws Exception {
+    browser.typeText("#prefix", "runs/");
+    browser.clickElement("#list-groups");
+    assertThat(browser.awaitText("#groups", "runs/yesterday finished")).contains(MARKUP);
+
+    browser.clickElement("nav a[href$='state=finished']");
+    browser.awaitText("nav b", "Finished");
+    assertThat(browser.readText("#groups")).contains("runs/yesterday").doesNotContain(MARKUP);
+  }
+
+  @Test
+  void pausedQueueShowsItsReason() {
+    browser.awaitText("#queues", Pattern.quote("stopped paused: INC-42 " + MARKUP));
   }
 
   @Test

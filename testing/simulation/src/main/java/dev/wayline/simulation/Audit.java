@@ -22,6 +22,7 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.ReleaseRequest;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.checker.HistoryRecorder;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,9 +76,10 @@ final class Audit {
     // Creates deleted queues again, so that the tasks that their purges left can be counted.
     for (String queue : queues) {
       var settings = QueueSettings.newBuilder().setOrderedByKey(false).setMaxInFlight(0);
-      clients
-          .createCall(ConfigureQueueRequest.newBuilder().setQueue(queue).setSettings(settings))
-          .awaitSuccess();
+      var configure = ConfigureQueueRequest.newBuilder().setQueue(queue).setSettings(settings);
+      if (clients.createCall(configure).awaitSuccess().getConfigureQueue().hasPauseReason()) {
+        clients.createCall(ResumeQueueRequest.newBuilder().setQueue(queue)).awaitSuccess();
+      }
     }
     long progressMillis = scheduler.getMillis();
     for (int emptyPassCount = 0; emptyPassCount < 2; emptyPassCount++) {

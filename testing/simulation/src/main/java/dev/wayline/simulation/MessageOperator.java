@@ -14,7 +14,7 @@ import java.util.List;
  * A client that pages through a queue's messages, and redrives or deletes some of those it sees.
  */
 final class MessageOperator {
-  private static final List<String> STATES =
+  static final List<String> STATES =
       List.of("ready", "ready", "delayed", "blocked", "in_flight", "dead");
 
   private final Workload workload;

@@ -192,6 +192,10 @@ final class PipelineWorkload {
             });
   }
 
+  String drawAnyGroup() {
+    return createdGroups.isEmpty() ? "g1" : drawRecentGroup();
+  }
+
   private String drawRecentGroup() {
     return createdGroups
         .reversed()

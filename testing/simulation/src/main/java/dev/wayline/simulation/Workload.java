@@ -85,6 +85,7 @@ final class Workload {
       startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new BacklogWorker(this).enqueueTasks());
       startClients(random.drawBoolean(0.4) ? 2 : 0, pipelines::sendNextCall);
       startClients(random.drawBoolean(0.4) ? 1 : 0, () -> new MessageOperator(this).startListing());
+      startClients(random.drawBoolean(0.3) ? 1 : 0, () -> new RunOperator(this).sendNextCall());
     }
   }
 

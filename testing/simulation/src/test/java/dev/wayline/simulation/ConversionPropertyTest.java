@@ -136,7 +136,12 @@ final class ConversionPropertyTest {
         GetQueueResponse counts =
             awaitSuccess(GetQueueRequest.newBuilder().setQueue(queue)).getGetQueue();
         observations.put(
-            "queue " + queue, counts.toBuilder().clearOldestAgeMs().clearPartitionCount().build());
+            "queue " + queue,
+            counts.toBuilder()
+                .clearOldestAgeMs()
+                .clearRecentFailedAttempts()
+                .clearPartitionCount()
+                .build());
         STATES.forEach(state -> listMessages(queue, state));
       }
     }
@@ -147,6 +152,9 @@ final class ConversionPropertyTest {
         ListMessagesResponse page = awaitSuccess(list).getListMessages();
         for (ListedMessage message : page.getMessagesList()) {
           ListedMessage.Builder timeless = message.toBuilder().clearAgeMs().clearDelayMs();
+          if (timeless.hasRunningAttempt()) {
+            timeless.getRunningAttemptBuilder().clearDurationMs();
+          }
           observations.put(
               state + " " + queue + " " + message.getMessageId(),
               timeless.setBody(hashBytes(message.getBody())).build());

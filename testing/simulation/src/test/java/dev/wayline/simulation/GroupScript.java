@@ -3,19 +3,27 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CancelGroupRequest;
 import dev.wayline.api.v1.CloseGroupRequest;
 import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DescribeGroupRequest;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.GetGroupRequest;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The calls that the directed tests of a group's end share. */
 final class GroupScript {
@@ -88,6 +96,57 @@ final class GroupScript {
       script.createAck(queue, deliveries).awaitSuccess();
     }
     return deliveries;
+  }
+
+  /** Enqueues {@code count} plain messages of {@code group}, which may be empty. */
+  void enqueueMessages(String queue, String group, int count) {
+    List<NewMessage> messages =
+        Stream.generate(() -> script.createMessage("").toBuilder().setGroup(group).build())
+            .limit(count)
+            .toList();
+    Lists.partition(messages, Limits.MAX_BATCH_COUNT)
+        .forEach(batch -> script.createEnqueue(queue, batch).awaitSuccess());
+  }
+
+  /** Nacks the {@code count} ready messages of {@code queue}, which gets a limit of one attempt. */
+  void createDeadLetters(String queue, int count) {
+    sendCall(
+        ConfigureQueueRequest.newBuilder()
+            .setQueue(queue)
+            .setSettings(QueueSettings.newBuilder().setMaxAttempts(1)));
+    for (int deadCount = 0; deadCount < count; ) {
+      List<Delivery> deliveries =
+          script.dequeueMessages(
+              newDequeue(queue)
+                  .setOwner("host:1")
+                  .setMaxMessages(Math.min(count - deadCount, Limits.MAX_BATCH_COUNT)));
+      nackMessages(queue, deliveries, "invalid row");
+      deadCount += deliveries.size();
+    }
+  }
+
+  void nackMessages(String queue, List<Delivery> deliveries, String error) {
+    var nack =
+        NackRequest.newBuilder()
+            .setQueue(queue)
+            .setError(error)
+            .addAllReceipts(Lists.transform(deliveries, Delivery::getReceipt));
+    script.clients.createCall(nack).withDeliveries(deliveries).awaitSuccess();
+  }
+
+  GroupDescription describeGroup(String group) {
+    return sendCall(DescribeGroupRequest.newBuilder().setGroup(group)).getDescribeGroup();
+  }
+
+  void restartServers() {
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(1_000);
+    script.cluster.startAllServers();
+  }
+
+  /** Restarts the servers on a restore of their bucket in the other layout. */
+  void convertLayout() {
+    StoppedBucket.convertBucket(script, script.cluster.getFormat().getShardCount() == 0 ? 4 : 0);
   }
 
   Response sendCall(Message.Builder request) {

@@ -9,11 +9,19 @@ import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.CreateGroupRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.DescribeGroupRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.GroupStatus;
+import dev.wayline.api.v1.ListGroupsRequest;
+import dev.wayline.api.v1.ListMessagesRequest;
+import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.PauseQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.RedriveGroupRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
@@ -68,12 +76,44 @@ final class GroupUpgradeTest {
             List.of(
                 Request.newBuilder().setCreateGroup(groups.newGroup("new")),
                 Request.newBuilder().setDeleteMessages(skip),
+                Request.newBuilder().setListGroups(ListGroupsRequest.newBuilder()),
+                Request.newBuilder()
+                    .setDescribeGroup(DescribeGroupRequest.newBuilder().setGroup(GROUP)),
+                Request.newBuilder()
+                    .setRedriveGroup(RedriveGroupRequest.newBuilder().setGroup(GROUP)),
+                Request.newBuilder()
+                    .setPauseQueue(PauseQueueRequest.newBuilder().setQueue(QUEUE).setReason("x")),
+                Request.newBuilder()
+                    .setResumeQueue(ResumeQueueRequest.newBuilder().setQueue(QUEUE)),
+                Request.newBuilder()
+                    .setListMessages(
+                        ListMessagesRequest.newBuilder().setQueue(QUEUE).setKey("key")),
                 Request.newBuilder()
                     .setComplete(
                         complete.addFollowUps(groups.newFollowUp(QUEUE).setNoGroup(true)))))
         .extracting(request -> script.sendUnrecorded(request).getFailure())
         .allMatch(failure -> failure.getCode() == FailureCode.UNAVAILABLE)
         .allMatch(failure -> failure.getMessage().contains("needs feature level 4"));
+  }
+
+  @Test
+  void olderGroupIsListedDescribedAndRedriven() {
+    groups.enqueueMessages(QUEUE, GROUP, 1);
+    groups.createDeadLetters(QUEUE, 1);
+    upgradeServers();
+
+    assertThat(
+            groups
+                .sendCall(ListGroupsRequest.newBuilder().setMinAgeMs(1))
+                .getListGroups()
+                .getGroupsList())
+        .singleElement()
+        .returns(false, GroupDescription::hasAgeMs);
+    assertThat(groups.describeGroup(GROUP).getAwaitedMessagesList())
+        .extracting(ListedMessage::getQueue)
+        .containsExactly(QUEUE);
+    groups.sendCall(RedriveGroupRequest.newBuilder().setGroup(GROUP));
+    assertThat(groups.drainQueue(QUEUE)).hasSize(1);
   }
 
   @Test

@@ -13,7 +13,7 @@ import dev.wayline.core.queue.storage.MessageContent;
 import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.MessageTraits;
-import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Which rows a listing has, as pure functions.
@@ -77,43 +77,57 @@ public final class ListingRules {
     return count;
   }
 
+  /** Returns whether only the payload of {@code entry} tells which of its messages match. */
+  static boolean needsKeySearch(MessageFilter filter, Entry entry) {
+    return !filter.getKey().isEmpty() && entry.hasEnqueuedBatch() && getKey(entry).isEmpty();
+  }
+
+  /** Returns false if no message of {@code entry} has the filter's group and key. */
+  static boolean mayMatch(MessageFilter filter, Entry entry) {
+    return (filter.getGroup().isEmpty()
+            || filter.getGroup().equals(MessageTraits.getTraits(entry).getGroup()))
+        && (filter.getKey().isEmpty()
+            || filter.getKey().equals(getKey(entry))
+            || needsKeySearch(filter, entry));
+  }
+
   /** Returns what the row says about message {@code index} of {@code entry}. */
   static ListedMessage.Builder describeMessage(
       int partitionIndex, Entry entry, int index, long wallMillis) {
     QueuedMessage message = entry.getMessage();
-    return ListedMessage.newBuilder()
-        .setGroup(MessageTraits.getTraits(entry).getGroup())
-        .setMessageId(MessageIds.formatId(MessageIds.getId(partitionIndex, entry, index)))
-        .setKey(
-            entry.hasEnqueuedBatch() ? entry.getEnqueuedBatch().getCommonKey() : message.getKey())
-        .setAttempt(message.getAttempt() - message.getUnsentAttempts())
-        .setLastError(message.getLastError())
-        .setPriority(MessageTraits.getPriorityName(MessageTraits.getTraits(entry)))
-        .setAgeMs(Math.max(0, wallMillis - MessageRules.getReadyWallMillis(entry)))
-        .setDelayMs(Math.max(0, MessageRules.getDueWallMillis(entry) - wallMillis));
+    ListedMessage.Builder listed =
+        ListedMessage.newBuilder()
+            .setGroup(MessageTraits.getTraits(entry).getGroup())
+            .setMessageId(MessageIds.formatId(MessageIds.getId(partitionIndex, entry, index)))
+            .setKey(getKey(entry))
+            .setAttempt(message.getAttempt() - message.getUnsentAttempts())
+            .setLastError(message.getLastError())
+            .addAllAttempts(message.getAttemptsList())
+            .setPriority(MessageTraits.getPriorityName(MessageTraits.getTraits(entry)))
+            .setAgeMs(Math.max(0, wallMillis - MessageRules.getReadyWallMillis(entry)))
+            .setDelayMs(Math.max(0, MessageRules.getDueWallMillis(entry) - wallMillis));
+    return message.getStartedWallMs() == 0
+        ? listed
+        : listed.setRunningAttempt(MessageRules.describeAttempt(message, wallMillis));
   }
 
-  /** Completes {@code messages}, which start at {@code firstIndex}, from the entry's payload. */
-  static void addContents(
-      Entry entry, ByteString payload, int firstIndex, List<ListedMessage.Builder> messages) {
+  /** Returns a function that decodes the next message of {@code entry} at each call. */
+  static Supplier<EnqueuedBatches.DecodedMessage> openPayload(Entry entry, ByteString payload) {
     if (!entry.hasEnqueuedBatch()) {
-      setContent(messages.getFirst(), MessageContent.of(entry.getMessage(), payload));
-    } else if (BatchDeletions.hasDeletedMessages(entry)) {
-      Entry compacted = BatchDeletions.compactBatch(entry, payload);
-      addContents(compacted, compacted.getPayload().getData(), firstIndex, messages);
-    } else {
-      EnqueuedBatches.Reader reader =
-          new EnqueuedBatches.Reader(payload, entry.getEnqueuedBatch().getOffset());
-      for (int index = -firstIndex; index < messages.size(); index++) {
-        EnqueuedBatches.DecodedMessage decoded = reader.readMessage();
-        if (index >= 0) {
-          setContent(messages.get(index).setKey(decoded.key()), decoded.content());
-        }
-      }
+      return () ->
+          new EnqueuedBatches.DecodedMessage(
+              getKey(entry), 0, MessageContent.of(entry.getMessage(), payload));
     }
+    if (BatchDeletions.hasDeletedMessages(entry)) {
+      Entry compacted = BatchDeletions.compactBatch(entry, payload);
+      return openPayload(compacted, compacted.getPayload().getData());
+    }
+    return new EnqueuedBatches.Reader(payload, entry.getEnqueuedBatch().getOffset())::readMessage;
   }
 
-  private static void setContent(ListedMessage.Builder message, MessageContent content) {
-    message.setBody(content.getBody()).putAllAttributes(content.decodeAttributes());
+  private static String getKey(Entry entry) {
+    return entry.hasEnqueuedBatch()
+        ? entry.getEnqueuedBatch().getCommonKey()
+        : entry.getMessage().getKey();
   }
 }

@@ -15,7 +15,6 @@ import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.queue.storage.BatchDeletions;
 import dev.wayline.core.queue.storage.MessageIds;
-import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.Effects;
 import dev.wayline.core.runtime.Outcomes;
@@ -157,9 +156,7 @@ public final class MessageEditor {
       List<MessageId> redrivenIds = new ArrayList<>();
       for (Row row : rows) {
         if (scheduler.getSubqueues().isDeadLetter(row.getKey())) {
-          partition.groups.countEvent(row.getEntry(), GroupEvent.LEFT_DEAD);
-          scheduler.replaceRow(row, null);
-          scheduler.getSubqueues().addEntry(MessageRules.takeMessage(row.getEntry()));
+          GroupRedriver.redriveRow(partition, scheduler, row);
           redrivenIds.addAll(findIds(row.getEntry()).values());
         }
       }

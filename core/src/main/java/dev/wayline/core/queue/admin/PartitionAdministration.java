@@ -114,10 +114,11 @@ public final class PartitionAdministration {
             scheduler.blocked.getFirstReadyWallMillis(),
             scheduler.deliveries.getFirstReadyWallMillis());
     long delayedArrivalCount = subqueues.sequencer.getDelayedArrivalCount();
-    return GetQueueResponse.newBuilder()
-        .setQueue(partition.getQueue().getName())
-        .setSettings(partition.getQueue().getSettings())
-        .setPartitionCount(partition.getQueue().getPartitionCount())
+    GetQueueResponse.Builder counts = QueueCounts.newCounts(partition.getQueue());
+    if (partition.getClusterTimeMillis() < partition.getState().getRecentFailureEndWallMs()) {
+      counts.setRecentFailedAttempts(partition.getState().getRecentFailedAttempts());
+    }
+    return counts
         .setReadyCount(
             subqueues.countReady()
                 + scheduler.countWaitingForKeys()

@@ -2,7 +2,9 @@ package dev.wayline.core.queue.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListedMessage;
@@ -15,6 +17,7 @@ import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
+import dev.wayline.core.queue.storage.EnqueuedBatches;
 import dev.wayline.core.queue.storage.MessageIds;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.RowRange;
@@ -31,7 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles one partition's part of a page of messages: first from the subqueues, in the order of
@@ -42,6 +45,9 @@ public final class PartitionListing {
   private static final long MAX_SCAN_MILLIS = 300;
 
   private static final int BLOCKS_PER_SCAN = 4;
+
+  /** A page reads this much more when it looks for a key, which only the payloads have. */
+  private static final int KEY_SEARCH_BYTES = 2 << 20;
 
   /** After this many payloads in one object, the next ones share a read of it. */
   private static final int MAX_RANGE_READS_PER_OBJECT = 8;
@@ -62,12 +68,31 @@ public final class PartitionListing {
   private final long scanEndMillis;
   private final Consumer<MessagePage.Builder> callback;
   private final MessagePage.Builder page = MessagePage.newBuilder();
-  private final List<ListedMessage.Builder> messages = new ArrayList<>();
+  private final List<ListedRow> listedRows = new ArrayList<>();
   private final Map<Long, Integer> readCountsByNonce = new HashMap<>();
+  private final long maxReadBytes;
   private long byteCount;
+
+  /** The messages of {@link #listedRows} that are known to match. */
+  private int matchCount;
 
   /** The scan, and each read. */
   private int pendingCount = 1;
+
+  /** The messages of a row from index {@code first} on, and the result of its payload's read. */
+  private static final class ListedRow {
+    final RowKey key;
+    final Entry entry;
+    final int first;
+    @Nullable ByteString payload;
+    @Nullable Failure failure;
+
+    ListedRow(RowKey key, Entry entry, int first) {
+      this.key = key;
+      this.entry = entry;
+      this.first = first;
+    }
+  }
 
   public PartitionListing(
       Partition partition,
@@ -82,6 +107,7 @@ public final class PartitionListing {
     this.callback = callback;
     request = call.getCommand().getListMessages();
     filter = request.getFilter();
+    maxReadBytes = request.getMaxBytes() + (filter.getKey().isEmpty() ? 0L : KEY_SEARCH_BYTES);
     subqueuePrefix = partition.getSubqueuePrefix();
     startKey = subqueuePrefix.withBytes(request.getStart().getRow());
     startWallMillis = partition.getClusterTimeMillis();
@@ -97,7 +123,7 @@ public final class PartitionListing {
     MemoryPool pool = root.getStateMemory().getListingPool();
     long memoryBytes =
         ListingRules.computeMaxMemoryBytes(
-            request.getMaxCount(), request.getMaxBytes(), request.getMustAdvance());
+            request.getMaxCount(), maxReadBytes, request.getMustAdvance());
     if (pool.hasSpace(memoryBytes, 1)) {
       effects.addReplyBytes(call, pool, memoryBytes);
       scanSubqueues(startKey);
@@ -126,7 +152,14 @@ public final class PartitionListing {
                       - scheduler.deliveries.getInFlightCount());
         };
     // The count of due messages lags behind the clock.
-    return Math.max(count, RowRange.findNext(listRanges(), subqueuePrefix).isPresent() ? 1 : 0);
+    count = Math.max(count, RowRange.findNext(listRanges(), subqueuePrefix).isPresent() ? 1 : 0);
+    // A recovery can have lost a count record, and kept its messages.
+    return filter.getGroup().isEmpty() || root.getFormat().getRecoveryGeneration() > 0
+        ? count
+        : Math.min(
+            count,
+            partition.groups.countMessages(
+                filter.getGroup(), filter.getState() == MessageFilter.State.DEAD));
   }
 
   private List<RowRange> listRanges() {
@@ -220,7 +253,7 @@ public final class PartitionListing {
     }
   }
 
-  /** Adds a row's messages, or as many as fit. In that case it sets the page's end, and fails. */
+  /** Starts to read a row that may match, unless the page must end before it. */
   private boolean tryAddRow(RowKey key, Entry entry) {
     int index = partition.getIndex();
     int count = MessageRules.countMessages(entry);
@@ -228,44 +261,45 @@ public final class PartitionListing {
         key.equals(startKey)
             ? ListingRules.countBefore(index, entry, request.getStart().getIdSequence())
             : 0;
-    if (first == count || !ListingRules.isInRound(filter, index, entry)) {
+    if (first == count
+        || !ListingRules.isInRound(filter, index, entry)
+        || !ListingRules.mayMatch(filter, entry)) {
       return true;
     }
+    ListedRow row = new ListedRow(key, entry, first);
     int rowBytes = entry.getSerializedSize() + entry.getPayload().getLength();
     boolean fits =
-        byteCount + rowBytes <= request.getMaxBytes()
-            || (messages.isEmpty() && request.getMustAdvance());
-    int end = fits ? Math.min(count, first + request.getMaxCount() - messages.size()) : first;
-    if (end > first) {
+        byteCount + rowBytes <= maxReadBytes || (listedRows.isEmpty() && request.getMustAdvance());
+    if (matchCount >= request.getMaxCount() || !(fits || request.getOmitsContents())) {
+      endPageBefore(row, first);
+      return false;
+    }
+    listedRows.add(row);
+    matchCount += ListingRules.needsKeySearch(filter, entry) ? 0 : count - first;
+    if (fits && (entry.hasEnqueuedBatch() || !request.getOmitsContents())) {
       byteCount += rowBytes;
-      readMessages(entry, first, end);
+      readPayload(row);
     }
-    if (end < count) {
-      page.getNextBuilder()
-          .setRow(key.getSuffixAfter(subqueuePrefix))
-          .setIdSequence(MessageIds.getId(index, entry, end).getSequence());
-    }
-    return end == count;
+    // The remaining messages of the row end the page.
+    return matchCount <= request.getMaxCount();
   }
 
-  private void readMessages(Entry entry, int first, int end) {
-    long wallMillis = partition.getClusterTimeMillis();
-    List<ListedMessage.Builder> added =
-        IntStream.range(first, end)
-            .mapToObj(
-                index ->
-                    ListingRules.describeMessage(partition.getIndex(), entry, index, wallMillis))
-            .toList();
-    messages.addAll(added);
+  private void endPageBefore(ListedRow row, int index) {
+    page.getNextBuilder()
+        .setRow(row.key.getSuffixAfter(subqueuePrefix))
+        .setIdSequence(MessageIds.getId(partition.getIndex(), row.entry, index).getSequence());
+  }
+
+  private void readPayload(ListedRow row) {
     pendingCount++;
     effects.readPayload(
-        entry.getPayload(),
-        selectExtent(entry.getPayload()),
+        row.entry.getPayload(),
+        selectExtent(row.entry.getPayload()),
         payload -> {
-          ListingRules.addContents(entry, payload, first, added);
+          row.payload = payload;
           finishStep();
         },
-        failure -> onReadFailure(added, failure));
+        failure -> onReadFailure(row, failure));
   }
 
   /** Each row of a page can be in another object, so most must not be read whole. */
@@ -277,9 +311,9 @@ public final class PartitionListing {
   }
 
   /** A damaged message is listed, because an operator needs its ID to delete it. */
-  private void onReadFailure(List<ListedMessage.Builder> unread, Failure failure) {
+  private void onReadFailure(ListedRow row, Failure failure) {
     if (failure.getCode() == FailureCode.DATA_CORRUPTED) {
-      unread.forEach(message -> message.setError(failure));
+      row.failure = failure;
       finishStep();
     } else {
       effects.sendFailure(call, failure);
@@ -288,8 +322,47 @@ public final class PartitionListing {
 
   private void finishStep() {
     if (--pendingCount == 0) {
-      messages.forEach(page::addMessages);
+      addMessages();
       callback.accept(page);
+    }
+  }
+
+  /** Adds the matching messages of the rows, and moves the page's end if they exceed a limit. */
+  private void addMessages() {
+    long wallMillis = partition.getClusterTimeMillis();
+    long contentBytes = 0;
+    for (ListedRow row : listedRows) {
+      var reader = row.payload == null ? null : ListingRules.openPayload(row.entry, row.payload);
+      for (int index = 0; index < MessageRules.countMessages(row.entry); index++) {
+        EnqueuedBatches.DecodedMessage decoded = reader == null ? null : reader.get();
+        if (index < row.first
+            || (decoded != null
+                && !filter.getKey().isEmpty()
+                && !filter.getKey().equals(decoded.key()))) {
+          continue;
+        }
+        contentBytes += decoded == null ? 0 : decoded.content().data().size();
+        if (page.getMessagesCount() == request.getMaxCount()
+            || (contentBytes > request.getMaxBytes()
+                && (page.getMessagesCount() > 0 || !request.getMustAdvance()))) {
+          endPageBefore(row, index);
+          return;
+        }
+        ListedMessage.Builder message =
+            ListingRules.describeMessage(partition.getIndex(), row.entry, index, wallMillis)
+                .setState(Ascii.toLowerCase(filter.getState().name()));
+        if (row.failure != null) {
+          message.setError(row.failure);
+        } else if (decoded != null && request.getOmitsContents()) {
+          message.setKey(decoded.key());
+        } else if (decoded != null) {
+          message
+              .setKey(decoded.key())
+              .setBody(decoded.content().getBody())
+              .putAllAttributes(decoded.content().decodeAttributes());
+        }
+        page.addMessages(message);
+      }
     }
   }
 }

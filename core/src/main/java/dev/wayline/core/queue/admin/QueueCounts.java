@@ -3,6 +3,7 @@ package dev.wayline.core.queue.admin;
 import com.google.common.collect.Lists;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.relay.MoveRules;
 import dev.wayline.core.runtime.NumberFloors;
@@ -14,12 +15,7 @@ public final class QueueCounts {
 
   /** Returns a queue's counts, from its partitions' replies in the order of their indexes. */
   public static GetQueueResponse sumReplies(QueueRoutes queue, List<Reply> replies) {
-    GetQueueResponse empty =
-        GetQueueResponse.newBuilder()
-            .setQueue(queue.entry().getName())
-            .setSettings(queue.entry().getSettings())
-            .setPartitionCount(queue.entry().getPartitionCount())
-            .build();
+    GetQueueResponse empty = newCounts(queue.entry()).build();
     GetQueueResponse sum =
         replies.stream().map(Reply::getCounts).reduce(empty, QueueCounts::mergeCounts);
     long numberFloor = NumberFloors.getRecoveryFloor(queue.format());
@@ -37,6 +33,18 @@ public final class QueueCounts {
         .build();
   }
 
+  /** Starts the counts of {@code queue} with the fields that its catalog entry has. */
+  static GetQueueResponse.Builder newCounts(QueueEntry queue) {
+    GetQueueResponse.Builder counts =
+        GetQueueResponse.newBuilder()
+            .setQueue(queue.getName())
+            .setSettings(queue.getSettings())
+            .setPartitionCount(queue.getPartitionCount());
+    return queue.getPauseReason().isEmpty()
+        ? counts
+        : counts.setPauseReason(queue.getPauseReason());
+  }
+
   /** Returns the number of messages in {@code counts} that are not in flight. */
   public static long countStored(GetQueueResponse counts) {
     return counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount();
@@ -44,7 +52,11 @@ public final class QueueCounts {
 
   /** Combines the counts of two partitions of one queue. */
   public static GetQueueResponse mergeCounts(GetQueueResponse first, GetQueueResponse second) {
-    return first.toBuilder()
+    GetQueueResponse.Builder merged = first.toBuilder();
+    if (second.getRecentFailedAttempts() > first.getRecentFailedAttempts()) {
+      merged.setRecentFailedAttempts(second.getRecentFailedAttempts());
+    }
+    return merged
         .setReadyCount(first.getReadyCount() + second.getReadyCount())
         .setInFlightCount(first.getInFlightCount() + second.getInFlightCount())
         .setDelayedCount(first.getDelayedCount() + second.getDelayedCount())

@@ -222,6 +222,7 @@ public final class Claimer {
           row.isTask() ? row.grant.reply().getToken() : drawPlainToken(),
           root.getDeliveryNonce(),
           row.grant.isDurable() ? deadlineMillis : 0);
+      AttemptHistory.recordStart(root, row, dequeue);
     }
     boolean hasIdleWorkers =
         Iterables.any(rows, DeliveryRow::isTask) && listener.hasSpareConsumers();

@@ -71,6 +71,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     priorities = new PriorityCounts(scheduler);
 
     settlement = new Settlement(partition, keys, scheduler, outbox);
+    var _ = new CancelNotifier(partition, keys, scheduler.deliveries);
     acquirer = new KeyAcquirer(partition, keys, scheduler, this::onMessagesReady);
     claimer = new Claimer(partition, keys, scheduler, acquirer, settlement, this);
     responder = new DequeueResponder(partition, keys, deliveries);

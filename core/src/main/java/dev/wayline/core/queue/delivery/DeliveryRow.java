@@ -36,6 +36,10 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
   long nonce;
   long deadlineMillis;
   long revision;
+  String owner;
+
+  /** 0 below feature level 4. */
+  long startedWallMillis;
 
   /** Whether the partition's next owner learns that the row is unsent. */
   boolean isStoredAsUnsent;
@@ -88,6 +92,8 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
     attempt = message.getAttempt();
     token = message.getToken();
     nonce = message.getDeliveryNonce();
+    owner = message.getOwner();
+    startedWallMillis = message.getStartedWallMs();
     isStoredAsUnsent = message.getIsUnsent();
     deadlineMillis = entry.getDeadlineMs();
     revision = entry.getRevision();
@@ -115,6 +121,8 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
                 .setAttempt(attempt)
                 .setToken(token)
                 .setDeliveryNonce(nonce)
+                .setOwner(owner)
+                .setStartedWallMs(startedWallMillis)
                 .setIsUnsent(isStoredAsUnsent)
                 .clearDueWallMs())
         .setDeadlineMs(deadlineMillis)

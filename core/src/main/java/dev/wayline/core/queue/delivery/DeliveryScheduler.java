@@ -409,9 +409,10 @@ public final class DeliveryScheduler {
       return;
     }
     if (message.getMessage().getStatus() == QueuedMessage.Status.DEAD) {
-      partition.groups.countEvent(message, GroupEvent.BECAME_DEAD);
+      subqueues.addEntry(partition.groups.countDeadLetter(message));
+    } else {
+      subqueues.addEntry(message);
     }
-    subqueues.addEntry(message);
     locks.storeLock(message);
     unlockUnlessOrdered(message);
   }
@@ -657,7 +658,7 @@ public final class DeliveryScheduler {
       taskCount += row.isTask() ? 1 : 0;
       Entry content = row.getContent();
       byteCount +=
-          Payloads.getSize(content.getPayload()) + content.getMessage().getLastErrorBytes().size();
+          Payloads.getSize(content.getPayload()) + AttemptHistory.countBytes(content.getMessage());
     }
   }
 }

@@ -21,8 +21,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Implements {@code max_in_flight}. Such a queue has one partition, which applies the limit by
- * itself. While retired partitions drain, partition 0 gives each a quota, in rounds.
+ * Implements {@code max_in_flight}, and a pause as a quota of 0. A queue with the limit has one
+ * partition, which applies the limit by itself. While retired partitions drain, partition 0 gives
+ * each a quota, in rounds.
  *
  * <p>Partition 0 stores nothing. After a load or a change of the queue's version, it grants
  * nothing, to itself either, until every partition has committed a quota of 0 and reported its
@@ -65,12 +66,15 @@ public final class InFlightLimit extends BackgroundJob {
   }
 
   boolean isEnabled() {
-    return partition.getQueue().getSettings().getMaxInFlight() != 0;
+    return partition.getQueue().getSettings().getMaxInFlight() != 0 || partition.isPaused();
   }
 
   /** Returns how many messages this partition may have in flight, if the limit is enabled. */
   int getQuota() {
     QueueEntry queue = partition.getQueue();
+    if (partition.isPaused()) {
+      return 0;
+    }
     if (partition.getIndex() == 0 && queue.getPartitionIndexLimit() <= 1) {
       return queue.getSettings().getMaxInFlight();
     }
@@ -121,6 +125,7 @@ public final class InFlightLimit extends BackgroundJob {
   @Override
   protected boolean hasWork() {
     return isEnabled()
+        && !partition.isPaused()
         && partition.getIndex() == 0
         && partition.getQueue().getPartitionIndexLimit() > 1;
   }

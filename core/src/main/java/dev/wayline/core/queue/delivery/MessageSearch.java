@@ -160,7 +160,8 @@ final class MessageSearch {
   }
 
   private boolean isAwaitingQuota(List<Reply> replies) {
-    return replies.stream().anyMatch(reply -> reply.getCounts().getBlockedCount() > 0)
+    return !partition.isPaused()
+        && replies.stream().anyMatch(reply -> reply.getCounts().getBlockedCount() > 0)
         && replies.stream().mapToLong(reply -> reply.getCounts().getInFlightCount()).sum()
             < partition.getQueue().getSettings().getMaxInFlight();
   }

@@ -259,14 +259,16 @@ public final class Settlement {
         continue;
       }
       DeliveryRow extended = call.getCommand().hasExtend() ? findPlainDelivery(receipt) : null;
-      response.addResults(
-          extended == null
-              ? OK
-              : OK.toBuilder()
-                  .setValidForMs(call.getMillisUntil(deliveries.reportValidity(extended)))
-                  .build());
+      response.addResults(extended == null ? OK : describeExtension(call, extended));
     }
     return Reply.newBuilder().setReceipts(response).build();
+  }
+
+  private ReceiptResult describeExtension(CallView call, DeliveryRow row) {
+    ReceiptResult.Builder result =
+        OK.toBuilder().setValidForMs(call.getMillisUntil(deliveries.reportValidity(row)));
+    return (partition.groups.isCancelled(row.getContent()) ? result.setIsCancelled(true) : result)
+        .build();
   }
 
   private void removeAcknowledged(DeliveryRow row) {
@@ -294,8 +296,11 @@ public final class Settlement {
             reason,
             partition.getQueue().getSettings(),
             MessageRules.computeDueWallMillis(partition.getClusterTimeMillis(), delayMillis));
+    boolean wasSent = row.state != DeliveryState.UNSENT;
     deliveries.removeRow(row);
-    messages.forEach(scheduler::requeueMessage);
+    for (Entry message : messages) {
+      scheduler.requeueMessage(AttemptHistory.recordEnd(partition, message, reason, wasSent));
+    }
     finishDelivery(row.getContent());
   }
 

@@ -11,6 +11,8 @@ import dev.wayline.core.group.GroupEvent;
 import dev.wayline.core.group.GroupFollowUps;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.GroupPhase;
+import dev.wayline.core.proto.GroupTotals;
+import dev.wayline.core.proto.MemberCountsOrBuilder;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
@@ -20,6 +22,7 @@ import dev.wayline.core.queue.storage.MessageTraits;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -174,6 +177,44 @@ public final class GroupAccounting {
             (group, counts) ->
                 groupCountsTable.countEvent(
                     member.get(), group, GroupEvent.LEFT_DEAD, counts.getDeadCount()));
+  }
+
+  /** Counts a new dead letter, and returns the entry to store for it. */
+  public Entry countDeadLetter(Entry message) {
+    countEvent(message, GroupEvent.BECAME_DEAD);
+    return message.toBuilder()
+        .setMessage(
+            message.getMessage().toBuilder().setGroupRedriveNumber(getRedriveNumber(message)))
+        .build();
+  }
+
+  public boolean isRedriveDue(Entry deadLetter) {
+    return deadLetter.getMessage().getGroupRedriveNumber() < getRedriveNumber(deadLetter);
+  }
+
+  /** See {@link GroupCountsTable#listOpenRedrives}. */
+  public Map<String, Long> listOpenRedrives() {
+    return groupCountsTable.listOpenRedrives(member.get());
+  }
+
+  /** Notes that no dead letter is left from before the redrive with {@code number}. */
+  public void endRedrive(String group, long number) {
+    MemberCountsOrBuilder counts = groupCountsTable.getRecord(member.get(), group);
+    if (counts.getRedriveNumber() == number) {
+      groupCountsTable.countEvent(
+          member.get(), group, GroupEvent.REDRIVEN, counts.getCounts().getRedrivingCount());
+    }
+  }
+
+  /** Returns an upper bound of the dead letters of {@code group}, or of its other messages. */
+  public long countMessages(String group, boolean areDead) {
+    GroupTotals counts = groupCountsTable.getRecord(member.get(), group).getCounts();
+    return areDead ? counts.getDeadCount() : counts.getStoredCount() - counts.getDeadCount();
+  }
+
+  private long getRedriveNumber(Entry message) {
+    String group = message.getMessage().getTraits().getGroup();
+    return groupCountsTable.getRecord(member.get(), group).getRedriveNumber();
   }
 
   public boolean isCancelled(Entry entry) {

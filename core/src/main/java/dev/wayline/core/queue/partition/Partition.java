@@ -75,6 +75,10 @@ public final class Partition extends SubqueueContext implements HostPartition {
     return reference.getIndex();
   }
 
+  public boolean isPaused() {
+    return !getQueue().getPauseReason().isEmpty();
+  }
+
   public boolean isOrdered() {
     return getQueue().getSettings().getOrderedByKey();
   }

@@ -1,6 +1,7 @@
 package dev.wayline.core.queue.storage;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.AttemptRecord;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.core.proto.EnqueuedBatch;
 import dev.wayline.core.proto.Entry;
@@ -106,7 +107,9 @@ public final class MessageRules {
               .setStatus(shared.getStatus())
               .setAttempt(shared.getAttempt())
               .setToken(shared.getToken())
-              .setDeliveryNonce(shared.getDeliveryNonce());
+              .setDeliveryNonce(shared.getDeliveryNonce())
+              .setOwner(shared.getOwner())
+              .setStartedWallMs(shared.getStartedWallMs());
       if (attributeBytes > 0) {
         message.addAttributeLengths(attributeBytes);
       }
@@ -172,6 +175,15 @@ public final class MessageRules {
       message.setStatus(Status.QUEUED).setDueWallMs(dueWallMillis);
     }
     return entry.toBuilder().clearDeadlineMs().clearRevision().setMessage(message).build();
+  }
+
+  /** Describes the newest delivery of {@code message}, as if it ended at {@code wallMillis}. */
+  public static AttemptRecord.Builder describeAttempt(QueuedMessage message, long wallMillis) {
+    return AttemptRecord.newBuilder()
+        .setAttempt(message.getAttempt() - message.getUnsentAttempts())
+        .setOwner(message.getOwner())
+        .setStartTimeMs(message.getStartedWallMs())
+        .setDurationMs(Math.max(0, wallMillis - message.getStartedWallMs()));
   }
 
   public static List<Entry> splitIfBatch(Entry entry) {

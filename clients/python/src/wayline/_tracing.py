@@ -1,0 +1,35 @@
+"""Puts a W3C trace context into the attributes of new messages."""
+
+from collections.abc import Callable, Mapping
+
+from ._protocol import MAX_ATTRIBUTE_BYTES, MAX_ATTRIBUTE_COUNT, Json
+
+TraceInjector = Callable[[dict[str, str]], object]
+
+_PARENT = "traceparent"
+_INHERITED_NAMES = (_PARENT, "tracestate", "baggage")
+# The length of the version and the trace ID at the start of a `traceparent`.
+_TRACE_PREFIX_LENGTH = 35
+
+
+def add_trace_context(
+    messages: list[Json], injector: TraceInjector | None, task_attributes: Mapping[str, str]
+) -> list[Json]:
+    """Gives the encoded `messages` the current span, unless their task has another trace."""
+    context: dict[str, str] = {}
+    if injector and messages:
+        injector(context)
+    parent = task_attributes.get(_PARENT)
+    if parent and not context.get(_PARENT, "").startswith(parent[:_TRACE_PREFIX_LENGTH]):
+        context = {key: task_attributes[key] for key in _INHERITED_NAMES if key in task_attributes}
+    for message in messages if context else ():
+        attributes = message.get("attributes", {})
+        # A message keeps its own context, and gets none that would make a server refuse it.
+        if _PARENT not in attributes and _is_within_limits(merged := context | attributes):
+            message["attributes"] = merged
+    return messages
+
+
+def _is_within_limits(attributes: Mapping[str, str]) -> bool:
+    texts = (f"{name}{value}".encode(errors="replace") for name, value in attributes.items())
+    return len(attributes) <= MAX_ATTRIBUTE_COUNT and sum(map(len, texts)) <= MAX_ATTRIBUTE_BYTES
