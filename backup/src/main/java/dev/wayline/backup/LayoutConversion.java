@@ -33,6 +33,7 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Inbox;
+import dev.wayline.core.queue.relay.OutgoingRows;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -194,7 +195,7 @@ final class LayoutConversion {
               outboxes
                   .computeIfAbsent(root.id(), _ -> new Outbox(root, new ArrayList<>()))
                   .rows
-                  .add(row);
+                  .addAll(OutgoingRows.splitRow(row));
               yield false;
             }
             case RELAY_MARK -> {

@@ -7,7 +7,9 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.proto.Blob;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.KeyState;
+import dev.wayline.core.proto.Outgoing;
 import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.queue.relay.OutgoingRows;
 import dev.wayline.core.table.Row;
 import java.util.HashMap;
 import java.util.List;
@@ -65,10 +67,12 @@ final class LostData {
           messageCountsByQueue.add(
               row.getKey().getDigest(), entry.getEnqueuedBatch().getRemainingCount());
       case MESSAGE -> messageCountsByQueue.add(row.getKey().getDigest());
-      case OUTGOING ->
-          warnOfLoss(
-              entry.getOutgoing().getMessageCount() + " follow-ups to the queue",
-              entry.getOutgoing().getQueue());
+      case OUTGOING -> {
+        for (Row part : OutgoingRows.splitRow(row)) {
+          Outgoing outgoing = part.getEntry().getOutgoing();
+          warnOfLoss(outgoing.getMessageCount() + " follow-ups to the queue", outgoing.getQueue());
+        }
+      }
       case GROUP -> warnOfLoss("the follow-ups of the group", entry.getGroup().getName());
       default -> {
         // The warning about the object covers the other rows.

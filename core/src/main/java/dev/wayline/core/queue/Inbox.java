@@ -8,6 +8,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Relay.Part;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
@@ -25,6 +26,7 @@ import dev.wayline.core.table.RowKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -74,64 +76,82 @@ public final class Inbox {
     return !stagingSources.isEmpty();
   }
 
-  void acceptRelay(CallView call) {
+  void acceptRelays(CallView call) {
     if (!call.isLive()) {
       return;
     }
-    readMark(
+    List<Command.Relay> relays = RelayRules.listRelays(call.getCommand());
+    List<RowKey> markKeys = new ArrayList<>(relays.size());
+    relays.forEach(relay -> markKeys.add(toMarkKey(relay.getSource(), relay.getChannel())));
+    readMarks(
         call,
-        mark ->
-            Join.<List<Part>, Arrival>runAll(
-                RelayRules.selectNewParts(call.getCommand().getRelay(), mark),
-                (parts, onArrival, onFailure) ->
-                    partitionLoader.run(
-                        parts.getFirst().getQueue(),
-                        machine -> prepareArrival(call, machine, parts, onArrival),
-                        onFailure),
-                arrivals ->
-                    readMark(call, presentMark -> finishRelay(call, arrivals, mark, presentMark)),
-                effects.createFailureHandler(call)));
+        markKeys,
+        marks -> {
+          long changeCount = root.getTable().getChangeCount();
+          RelayRules.Selection selection = RelayRules.selectNewParts(relays, markKeys, marks);
+          Join.<List<Part>, Arrival>runAll(
+              selection.partsByQueue(),
+              (parts, onArrival, onFailure) ->
+                  partitionLoader.run(
+                      parts.getFirst().getQueue(),
+                      machine ->
+                          prepareArrival(call, markKeys.getFirst(), machine, parts, onArrival),
+                      onFailure),
+              arrivals -> {
+                Consumer<List<Long>> finish =
+                    presentMarks -> {
+                      if (presentMarks.equals(marks)
+                          && Iterables.all(arrivals, this::isPublishable)) {
+                        publishArrivals(call, arrivals, selection.newMarks());
+                      } else {
+                        acceptRelays(call);
+                      }
+                    };
+                if (root.getTable().getChangeCount() == changeCount) {
+                  finish.accept(marks);
+                } else {
+                  readMarks(call, markKeys, finish);
+                }
+              },
+              effects.createFailureHandler(call));
+        });
   }
 
   /** Reports an arrival without batches if the relay must start again. */
   private void prepareArrival(
-      CallView call, PartitionMachine machine, List<Part> parts, Consumer<Arrival> callback) {
-    List<NewBatch> batches = new ArrayList<>();
-    parts.forEach(
-        part ->
-            batches.addAll(
-                Envelope.parseVerified(part.getBatches(), NewBatches.parser()).getBatchesList()));
-    Runnable restartRelay =
-        () -> callback.accept(new Arrival(machine, parts.getFirst(), List.of()));
+      CallView call,
+      RowKey source,
+      PartitionMachine machine,
+      List<Part> parts,
+      Consumer<Arrival> callback) {
+    List<NewBatch> batches = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      batches.addAll(
+          Envelope.parseVerified(part.getBatches(), NewBatches.parser()).getBatchesList());
+    }
+    Consumer<List<LocatedBatch>> onLocated =
+        located -> callback.accept(new Arrival(machine, parts.getFirst(), located));
+    Runnable restartRelay = () -> onLocated.accept(List.of());
     if (!machine.mayStore(batches)) {
       machine.enqueuer.openPartition(
           parts.getFirst().getQueue(),
           !Iterables.all(batches, NewBatch::hasMove),
           call,
           restartRelay);
-      return;
+    } else if (machine.enqueuer.arrivalLimit.tryAdmitCall(call, batches, restartRelay)) {
+      // A follow-up was counted at its source, so no phase of its group refuses it.
+      machine.enqueuer.joinGroups(
+          call, batches, _ -> locateBatches(call, source, machine, batches, onLocated));
     }
-    if (!machine.enqueuer.arrivalLimit.tryAdmitCall(call, batches, restartRelay)) {
-      return;
-    }
-    // A follow-up was counted at its source, so no phase of its group refuses it.
-    machine.enqueuer.joinGroups(
-        call,
-        batches,
-        _ ->
-            locateBatches(
-                call,
-                machine,
-                batches,
-                located -> callback.accept(new Arrival(machine, parts.getFirst(), located))));
   }
 
+  /** Only a shard gets several sources in one command, and it writes no items. */
   private void locateBatches(
       CallView call,
+      RowKey source,
       PartitionMachine machine,
       List<NewBatch> batches,
       Consumer<List<LocatedBatch>> callback) {
-    RowKey source = getMarkKey(call);
     if (!stagingSources.add(source)) {
       effects.sendFailure(
           call, FailureCode.UNAVAILABLE, "must wait for the items of an earlier relay");
@@ -146,19 +166,7 @@ public final class Inbox {
         });
   }
 
-  private void finishRelay(CallView call, List<Arrival> arrivals, long selectedMark, long mark) {
-    switch (RelayRules.decideRelay(call.getCommand().getRelay(), selectedMark, mark)) {
-      case RelayRules.Restart() -> acceptRelay(call);
-      case RelayRules.Duplicate() -> effects.confirmReply(call, Reply.getDefaultInstance());
-      case RelayRules.Accept(long newMark) -> publishArrivals(call, arrivals, mark, newMark);
-    }
-  }
-
-  private void publishArrivals(CallView call, List<Arrival> arrivals, long mark, long newMark) {
-    if (!Iterables.all(arrivals, this::isPublishable)) {
-      acceptRelay(call);
-      return;
-    }
+  private void publishArrivals(CallView call, List<Arrival> arrivals, Map<RowKey, Long> newMarks) {
     Reply.Builder reply = Reply.newBuilder();
     for (Arrival arrival : arrivals) {
       arrival.machine.enqueuer.appendBatches(arrival.batches);
@@ -166,8 +174,7 @@ public final class Inbox {
         reply.addQueues(arrival.machine.getQueue());
       }
     }
-    root.getTable()
-        .replacePaged(getMarkKey(call), mark == 0 ? null : toEntry(mark), toEntry(newMark));
+    newMarks.forEach((key, mark) -> root.getTable().overwritePaged(key, toEntry(mark)));
     effects.confirmReply(call, reply.build());
   }
 
@@ -179,18 +186,18 @@ public final class Inbox {
             arrival.batches, batch -> batch.object() == null || isAdopted.test(batch.object()));
   }
 
-  private void readMark(CallView call, Consumer<Long> onMark) {
-    RowKey key = getMarkKey(call);
+  private void readMarks(CallView call, List<RowKey> markKeys, Consumer<List<Long>> onMarks) {
     root.getTable()
         .readPaged(
-            reader -> reader.findEntry(key).map(Entry::getOutgoingNumber).orElse(0L),
-            onMark,
+            reader -> {
+              List<Long> marks = new ArrayList<>(markKeys.size());
+              for (RowKey key : markKeys) {
+                marks.add(reader.findEntry(key).map(Entry::getOutgoingNumber).orElse(0L));
+              }
+              return marks;
+            },
+            onMarks,
             effects.createFailureHandler(call));
-  }
-
-  private static RowKey getMarkKey(CallView call) {
-    var relay = call.getCommand().getRelay();
-    return toMarkKey(relay.getSource(), relay.getChannel());
   }
 
   private static Entry toEntry(long mark) {

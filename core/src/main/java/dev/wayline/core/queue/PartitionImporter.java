@@ -8,6 +8,7 @@ import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.relay.Outbox;
+import dev.wayline.core.queue.relay.OutgoingRows;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.Subqueue;
 import dev.wayline.core.queue.storage.Subqueues;
@@ -52,7 +53,7 @@ public final class PartitionImporter implements Subqueue.Listener {
   }
 
   public void addOutgoing(long number, Entry entry) {
-    partition.table.putResident(Outbox.toRowKey(number), entry);
+    partition.table.putResident(OutgoingRows.toRowKey(number), entry);
   }
 
   public void addRelayMark(long sourceHigh, long sourceLow, Entry entry) {

@@ -98,8 +98,8 @@ public final class Partitions implements StateMachine {
   @Override
   public void applyCall(Call call) {
     Command command = call.getCommand();
-    if (command.hasRelay()) {
-      inbox.acceptRelay(call);
+    if (command.hasRelay() || command.hasRelays()) {
+      inbox.acceptRelays(call);
       return;
     }
     Digest digest =

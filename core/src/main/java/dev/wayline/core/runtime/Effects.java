@@ -29,6 +29,7 @@ public final class Effects {
   private final Host root;
   private final TaskScope scope;
   private final CommandSender sender;
+  private final RelayLinks relayLinks;
 
   /** The root, whose methods of the same names describe these. */
   interface Host {
@@ -57,10 +58,11 @@ public final class Effects {
     void readPayload(Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure);
   }
 
-  Effects(Host root, TaskScope scope, CommandSender sender) {
+  Effects(Host root, TaskScope scope, CommandSender sender, RelayLinks relayLinks) {
     this.root = root;
     this.scope = scope;
     this.sender = sender;
+    this.relayLinks = relayLinks;
   }
 
   /** Sends a reply that needs no commit. The call stops being live at once. */
@@ -171,6 +173,18 @@ public final class Effects {
           return () -> scope.deferAction(() -> wait[0].cancel());
         },
         callback);
+  }
+
+  /** See {@link RelayLinks#awaitTurn}. */
+  public void awaitRelayTurn(RootId destination, Runnable startRelay) {
+    relayLinks.awaitTurn(destination, () -> scope.runTask(startRelay));
+  }
+
+  /** See {@link RelayLinks#sendRelay}. */
+  public void sendRelay(
+      RootId destination, Command.Relay relay, long byteCount, Consumer<Reply> callback) {
+    scope.deferAction(
+        () -> relayLinks.sendRelay(destination, relay, byteCount, guardCallback(callback)));
   }
 
   /** Has another entity of this root apply a message, before the next commit is built. */

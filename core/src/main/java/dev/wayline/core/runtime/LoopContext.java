@@ -17,4 +17,5 @@ record LoopContext(
     BlockCache blockCache,
     CleanupRateLimiter cleanupLimiter,
     CommitPacer pacer,
-    CommitLogs logs) {}
+    CommitLogs logs,
+    RelayLinks relayLinks) {}

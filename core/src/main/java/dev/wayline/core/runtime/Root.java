@@ -100,7 +100,7 @@ public final class Root implements RootView, Effects.Host {
     this.context = context;
     this.writer = writer;
     scope = new TaskScope(storage.loop(), writer::recoverFromException);
-    effects = new Effects(this, scope, context.sender());
+    effects = new Effects(this, scope, context.sender(), context.relayLinks());
     jobs = new JobRegistry(effects, context.cleanupLimiter(), null);
     content = new RootContent(id, storage, scope, context.blockCache(), version, getNumberFloor());
     content.getRecords().raiseHorizon(context.format().getRequestHorizonMs());

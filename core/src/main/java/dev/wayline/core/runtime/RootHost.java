@@ -88,7 +88,8 @@ public final class RootHost {
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
             pacer,
-            new CommitLogs(storage, serverLogs, pacer::computeIntervalMillis));
+            new CommitLogs(storage, serverLogs, pacer::computeIntervalMillis),
+            new RelayLinks(storage, sender));
   }
 
   public void submitCall(Call call) {

@@ -26,6 +26,20 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void relaysFollowTheLoopsAndNotTheShards() {
+    JobCycleModel model =
+        startModel(
+            Layout.PACKED, "--servers 1 --cores 1 --shards 32 --rate 600 --enqueue-batch 500");
+    model.measureFigures(6);
+    Map<String, Double> figures = model.measureFigures(4);
+
+    assertThat(figures.get("partitions")).isEqualTo(32);
+    // A relay from each shard to each destination would make 8 commands a cycle.
+    assertThat(figures.get("commands")).isLessThan(6.5);
+    assertThat(figures.get("delivery_p99")).isLessThan(1000);
+  }
+
+  @Test
   void overloadOfTasksKeepsTheGoodputAndTheFollowUpsPrompt() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--servers 1 --cores 1 --rate 400 --slowdown 3 --rate-factor 4");

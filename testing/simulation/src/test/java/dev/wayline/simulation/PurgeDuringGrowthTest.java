@@ -92,7 +92,9 @@ final class PurgeDuringGrowthTest {
   private LoopResources addRelayFailures(LoopResources resources) {
     PeerTransport transport =
         (address, request, callback) ->
-            failsRelays && request.getForward().getCommand().hasRelay()
+            failsRelays
+                    && (request.getForward().getCommand().hasRelay()
+                        || request.getForward().getCommand().hasRelays())
                 ? resources.loop().schedule(500, () -> callback.onConnectionFailure(true))
                 : resources.peers().call(address, request, callback);
     return new LoopResources(resources.loop(), resources.store(), transport);

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Follow-ups whose destinations do not answer wait in the store, not in memory. */
 final class RelayMemoryTest {
@@ -49,6 +51,41 @@ final class RelayMemoryTest {
     assertThat(script.getStatistics().getOutgoingCount()).isBetween(600L, 3000L);
   }
 
+  /** A restart at once finds the follow-ups in one row, inline or flushed; a later one does not. */
+  @ParameterizedTest
+  @CsvSource({"0, 8, 2", "0, 120000, 2", "5000, 8, 1", "5000, 120000, 1"})
+  void stalledDestinationSoonKeepsOnlyItsOwnFollowUps(
+      int delayMillis, int bodyBytes, long storedCount) {
+    ScriptedCluster script = startCluster(/* budgetBytes= */ 64 << 20);
+    ClientCall complete =
+        createComplete(script, receiveTasks(script, 1).getFirst(), "target", 2, bodyBytes);
+    Set<String> targetRoots = Set.copyOf(stalledRoots);
+    stalledRoots.remove(getRootName(script, "target0"));
+    complete.awaitSuccess();
+    script.scheduler.runForMillis(1000 + delayMillis);
+    assertThat(script.getStatistics().getOutgoingCount()).isEqualTo(1);
+
+    stalledRoots.addAll(targetRoots);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    script.scheduler.runForMillis(10_000);
+    assertThat(script.getStatistics().getOutgoingCount()).isEqualTo(storedCount);
+
+    stalledRoots.clear();
+    script.scheduler.runForMillis(30_000);
+    assertThat(script.getStatistics().getOutgoingCount()).isZero();
+    for (String queue : List.of("target0", "target1")) {
+      assertThat(script.dequeueMessages(newDequeue(queue).setMaxMessages(10)))
+          .singleElement()
+          .satisfies(message -> assertThat(message.getBody().size()).isEqualTo(bodyBytes));
+    }
+  }
+
+  private static String getRootName(ScriptedCluster script, String queue) {
+    QueueEntry entry = QueueEntry.newBuilder().setName(queue).setPartitionCount(1).build();
+    return ObjectNames.getRootName(QueueRoutes.of(script.cluster.getFormat(), entry).getRoot(0));
+  }
+
   private ScriptedCluster startCluster(long budgetBytes) {
     var script =
         new ScriptedCluster(
@@ -75,13 +112,10 @@ final class RelayMemoryTest {
       ScriptedCluster script, Delivery task, String queuePrefix, int queueCount, int bodyBytes) {
     var complete = CompleteRequest.newBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
     for (int index = 0; index < queueCount; index++) {
-      QueueEntry queue =
-          QueueEntry.newBuilder().setName(queuePrefix + index).setPartitionCount(1).build();
-      stalledRoots.add(
-          ObjectNames.getRootName(QueueRoutes.of(script.cluster.getFormat(), queue).getRoot(0)));
+      stalledRoots.add(getRootName(script, queuePrefix + index));
       complete
           .addFollowUpsBuilder()
-          .setQueue(queue.getName())
+          .setQueue(queuePrefix + index)
           .setBody(script.clients.createPayload(bodyBytes));
     }
     return script.clients.createCall(complete).withDeliveries(List.of(task));

@@ -19,7 +19,7 @@ final class WeightModelTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "packed --slowdown 5 --rate 1000",
+        "packed --slowdown 5 --rate 1200",
         "objects --slowdown 3 --rate 1000 --partition-work 600"
       })
   void onlyTheSlowerMachineLosesWeightAndItSettles(String arguments) {

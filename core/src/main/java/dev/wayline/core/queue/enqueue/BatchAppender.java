@@ -47,7 +47,7 @@ public final class BatchAppender {
     Payload toPayload(ByteString data) {
       boolean isDelayed = batch.getDelayMs() != 0 || batch.getMove().getDueWallMs() != 0;
       return object == null || (isDelayed && data.size() <= MAX_COPIED_BYTES)
-          ? Payloads.createInline(data)
+          ? Payloads.createInline(Payloads.compactSlice(data))
           : Payloads.createReference(object, offset, data);
     }
   }

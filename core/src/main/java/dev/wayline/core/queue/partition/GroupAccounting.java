@@ -19,6 +19,7 @@ import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Traits;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.MessageTraits;
+import dev.wayline.core.runtime.Outcomes;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,7 +72,11 @@ public final class GroupAccounting {
   /** See {@link GroupCountsTable#joinGroups}. */
   public void joinGroups(
       Collection<String> groups, Consumer<Outcome> onJoined, Consumer<Failure> onFailure) {
-    groupCountsTable.joinGroups(member.get(), groups, onJoined, onFailure);
+    if (groups.isEmpty()) {
+      onJoined.accept(Outcomes.ACCEPTED);
+    } else {
+      groupCountsTable.joinGroups(member.get(), groups, onJoined, onFailure);
+    }
   }
 
   /** Adds an enqueue's messages to their groups, unless one of those is not open. */

@@ -24,6 +24,7 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.TreeReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -259,6 +260,7 @@ public final class MessageMover extends BackgroundJob {
   }
 
   private void sendBatches(Map<Integer, NewBatch> batchesByPartition) {
+    Map<Integer, NewBatch> movedBatches = new LinkedHashMap<>();
     batchesByPartition.forEach(
         (index, batch) -> {
           Move.Builder move = batch.getMove().toBuilder();
@@ -267,7 +269,7 @@ public final class MessageMover extends BackgroundJob {
             move.setEnqueuedWallMs(Math.max(move.getEnqueuedWallMs(), move.getDueWallMs()))
                 .clearDueWallMs();
           }
-          outbox.addMove(partition.getRoutes(), index, batch.toBuilder().setMove(move).build());
+          movedBatches.put(index, batch.toBuilder().setMove(move).build());
           MoveTotals.Builder totals = getTotals(move.build());
           List<Long> sent =
               MoveRules.addToTotal(
@@ -276,6 +278,7 @@ public final class MessageMover extends BackgroundJob {
           partition.groups.countEvent(batch.getTraits(), GroupEvent.MOVED, batch.getMessageCount());
           root.getCounters().addToCounter(Counter.MOVED_MESSAGES, batch.getMessageCount());
         });
+    outbox.addMoves(partition.getRoutes(), movedBatches);
   }
 
   private MoveTotals.Builder getTotals(Move move) {

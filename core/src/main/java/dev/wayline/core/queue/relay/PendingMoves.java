@@ -2,8 +2,6 @@ package dev.wayline.core.queue.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wayline.core.objectstore.Payloads;
-import dev.wayline.core.proto.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +13,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /**
- * The rows of one {@link Outbox} that hold moved messages, and those who wait for their arrival.
+ * The parts of one {@link Outbox} that hold moved messages, and those who wait for their arrival.
  */
 final class PendingMoves {
   private final Map<Long, QueueMoves> movesByQueue = new HashMap<>();
@@ -38,21 +36,21 @@ final class PendingMoves {
     return moves == null ? 0 : moves.messageCount;
   }
 
-  void addRow(long number, Entry row) {
+  void addPart(OutgoingPart part) {
     QueueMoves moves =
-        movesByQueue.computeIfAbsent(row.getOutgoing().getSourceQueue(), _ -> new QueueMoves());
-    moves.numbers.add(number);
-    moves.messageCount += row.getOutgoing().getMessageCount();
-    byteCount += Payloads.getSize(row.getPayload());
+        movesByQueue.computeIfAbsent(part.header.getSourceQueue(), _ -> new QueueMoves());
+    moves.numbers.add(part.number);
+    moves.messageCount += part.header.getMessageCount();
+    byteCount += part.byteCount;
   }
 
-  /** Returns the actions that waited for no later row than this one. */
-  List<Runnable> removeRow(long number, Entry row) {
-    long queue = row.getOutgoing().getSourceQueue();
+  /** Returns the actions that waited for no later part than this one. */
+  List<Runnable> removePart(OutgoingPart part) {
+    long queue = part.header.getSourceQueue();
     QueueMoves moves = requireNonNull(movesByQueue.get(queue));
-    moves.numbers.remove(number);
-    moves.messageCount -= row.getOutgoing().getMessageCount();
-    byteCount -= Payloads.getSize(row.getPayload());
+    moves.numbers.remove(part.number);
+    moves.messageCount -= part.header.getMessageCount();
+    byteCount -= part.byteCount;
     if (moves.numbers.isEmpty()) {
       movesByQueue.remove(queue);
     }
@@ -66,7 +64,7 @@ final class PendingMoves {
     return actions;
   }
 
-  /** Returns false if the queue has no row to wait for. A waiter that is not live is dropped. */
+  /** Returns false if the queue has no part to wait for. A waiter that is not live is dropped. */
   boolean tryAddWaiter(long queue, BooleanSupplier isLive, Runnable action) {
     QueueMoves moves = movesByQueue.get(queue);
     if (moves != null) {

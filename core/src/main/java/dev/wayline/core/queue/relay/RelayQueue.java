@@ -1,16 +1,17 @@
 package dev.wayline.core.queue.relay;
 
-import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
+import dev.wayline.core.objectstore.RootId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The committed outgoing rows for one destination, and when to send which. It performs no effect.
- * At most one relay is open, and each starts with the oldest row, as {@link RelayRules} requires.
+ * The committed parts for one destination. At most one relay is open, and each starts with the
+ * oldest part, as {@link RelayRules} requires.
  */
 final class RelayQueue {
   static final int MAX_RELAY_BYTES = 4 << 20;
@@ -18,83 +19,85 @@ final class RelayQueue {
   /** The destination may write an object for each message, and accepts all or none of them. */
   static final int MAX_RELAY_MESSAGE_COUNT = Limits.MAX_BATCH_COUNT;
 
-  /** The usual time between two relays of follow-ups, which lets a busy source combine them. */
-  static final long INTERVAL_MILLIS = 300;
+  final Destination destination;
+  boolean isAwaitingTurn;
 
-  private final Queue<PendingRow> rows = new ArrayDeque<>();
+  private final Queue<OutgoingPart> parts = new ArrayDeque<>(4);
   private int sentCount;
-  private long nextRelayMillis;
+  private boolean isUrgent;
 
-  /** Consumers may be waiting for a move, and it is a batch already, so it has no interval. */
-  record PendingRow(long number, int byteCount, int messageCount, boolean isMove) {}
+  record Destination(RootId root, long channel) {
+    // See OpenPart.Address.
+    @Override
+    public int hashCode() {
+      return root.hashCode() + (int) channel;
+    }
 
-  /** What the {@link Outbox} does next. */
-  sealed interface Effect {}
-
-  /** Relay these rows until the destination confirms them, and then call {@link #confirmRelay}. */
-  record Send(List<Long> numbers) implements Effect {}
-
-  /** Poll again after the delay, or when a row is added. */
-  record Pause(long delayMillis) implements Effect {}
-
-  /** A relay is open. */
-  record AwaitReply() implements Effect {}
-
-  /** Nothing remains, so this queue can be dropped. */
-  record Finish() implements Effect {}
-
-  /**
-   * Returns an interval that ends at a multiple of {@link #INTERVAL_MILLIS} on {@code
-   * phaseMillis}'s clock. Sources that share that clock relay together, so their destination writes
-   * one item.
-   */
-  static long computeAlignedIntervalMillis(long phaseMillis) {
-    long halfMillis = INTERVAL_MILLIS / 2;
-    return INTERVAL_MILLIS + halfMillis - Math.floorMod(phaseMillis + halfMillis, INTERVAL_MILLIS);
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Destination destination
+          && root.equals(destination.root)
+          && channel == destination.channel;
+    }
   }
 
-  /** Returns whether a row or a relay of this size takes nothing more. */
+  RelayQueue(Destination destination) {
+    this.destination = destination;
+  }
+
+  /** Returns whether a part or a relay of this size takes nothing more. */
   static boolean isFull(int byteCount, int messageCount) {
     return byteCount >= MAX_RELAY_BYTES || messageCount >= MAX_RELAY_MESSAGE_COUNT;
   }
 
-  void addRow(PendingRow row) {
-    rows.add(row);
+  void addPart(OutgoingPart part) {
+    parts.add(part);
+    isUrgent |= part.header.getIsMove();
   }
 
-  boolean hasRow(LongPredicate matchesNumber) {
-    return Iterables.any(rows, row -> matchesNumber.test(row.number));
+  boolean isEmpty() {
+    return parts.isEmpty();
   }
 
-  /** {@code intervalMillis} is the least time from a relay that starts now to the next one. */
-  Effect pollEffect(long nowMillis, long intervalMillis) {
-    if (sentCount > 0) {
-      return new AwaitReply();
-    }
-    if (nowMillis < nextRelayMillis && !Iterables.any(rows, PendingRow::isMove)) {
-      return new Pause(nextRelayMillis - nowMillis);
-    }
+  /** Returns whether there are parts, and no open relay. */
+  boolean isReady() {
+    return sentCount == 0 && !parts.isEmpty();
+  }
 
-    List<Long> numbers = new ArrayList<>();
+  /**
+   * Returns whether the next relay needs no turn: the last one was full, or there is a move, which
+   * is a batch already and which consumers may be waiting for.
+   */
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
+  boolean hasPart(Predicate<OutgoingPart> isMatch) {
+    return parts.stream().anyMatch(isMatch);
+  }
+
+  /** Returns the parts to relay until the destination confirms them. The queue must be ready. */
+  List<OutgoingPart> startRelay() {
+    List<OutgoingPart> sentParts = new ArrayList<>();
     int byteCount = 0;
     int messageCount = 0;
-    for (PendingRow row : rows) {
+    for (OutgoingPart part : parts) {
       if (isFull(byteCount, messageCount)) {
         break;
       }
-      numbers.add(row.number);
-      byteCount += row.byteCount;
-      messageCount += row.messageCount;
+      sentParts.add(part);
+      byteCount += part.byteCount;
+      messageCount += part.header.getMessageCount();
     }
-    sentCount = numbers.size();
-    nextRelayMillis = sentCount < rows.size() ? nowMillis : nowMillis + intervalMillis;
-    return numbers.isEmpty() ? new Finish() : new Send(numbers);
+    sentCount = sentParts.size();
+    isUrgent = sentCount < parts.size();
+    return sentParts;
   }
 
-  /** Drops the rows of the open relay. */
+  /** Drops the parts of the open relay. */
   void confirmRelay() {
     for (; sentCount > 0; sentCount--) {
-      rows.remove();
+      parts.remove();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.wayline.core.queue.relay;
 
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Relay.Part;
+import dev.wayline.core.table.RowKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,35 +16,40 @@ import java.util.Map;
 public final class RelayRules {
   private RelayRules() {}
 
-  /** What becomes of a relay once its parts have been staged. */
-  public sealed interface Decision {}
+  /**
+   * What a command adds. Both fields must be stored in one commit, and only while the marks are
+   * still those that it was selected by.
+   *
+   * @param partsByQueue each queue's new parts, in order
+   * @param newMarks the marks that rise, by their row keys
+   */
+  public record Selection(List<List<Part>> partsByQueue, Map<RowKey, Long> newMarks) {}
 
-  /** Another copy of the relay was accepted meanwhile, so the parts must be selected again. */
-  public record Restart() implements Decision {}
-
-  /** Every part was accepted earlier. */
-  public record Duplicate() implements Decision {}
-
-  /** Store the selected parts and {@code newMark} in one commit. */
-  public record Accept(long newMark) implements Decision {}
-
-  /** Returns the parts above {@code mark} for each queue, in order. */
-  public static List<List<Part>> selectNewParts(Command.Relay relay, long mark) {
-    Map<String, List<Part>> partsByQueue = new LinkedHashMap<>(2);
-    for (Part part : relay.getPartsList()) {
-      if (part.getNumber() > mark) {
-        partsByQueue.computeIfAbsent(part.getQueue(), _ -> new ArrayList<>()).add(part);
-      }
-    }
-    return List.copyOf(partsByQueue.values());
+  public static List<Command.Relay> listRelays(Command command) {
+    return command.hasRelay() ? List.of(command.getRelay()) : command.getRelays().getRelaysList();
   }
 
-  /** {@code selectedMark} is the mark that was given to {@link #selectNewParts}. */
-  public static Decision decideRelay(Command.Relay relay, long selectedMark, long mark) {
-    if (mark != selectedMark) {
-      return new Restart();
+  /**
+   * Selects the parts above their marks. {@code markKeys} and {@code marks} have an element for
+   * each relay. Two relays can have one key, since a loop can have a root twice while it retires
+   * one.
+   */
+  public static Selection selectNewParts(
+      List<Command.Relay> relays, List<RowKey> markKeys, List<Long> marks) {
+    Map<String, List<Part>> partsByQueue = new LinkedHashMap<>(2);
+    Map<RowKey, Long> newMarks = new LinkedHashMap<>();
+    for (int index = 0; index < relays.size(); index++) {
+      long mark = newMarks.getOrDefault(markKeys.get(index), marks.get(index));
+      List<Part> parts = relays.get(index).getPartsList();
+      for (Part part : parts) {
+        if (part.getNumber() > mark) {
+          partsByQueue.computeIfAbsent(part.getQueue(), _ -> new ArrayList<>()).add(part);
+        }
+      }
+      if (parts.getLast().getNumber() > mark) {
+        newMarks.put(markKeys.get(index), parts.getLast().getNumber());
+      }
     }
-    long lastNumber = relay.getPartsList().getLast().getNumber();
-    return lastNumber > mark ? new Accept(lastNumber) : new Duplicate();
+    return new Selection(List.copyOf(partsByQueue.values()), newMarks);
   }
 }

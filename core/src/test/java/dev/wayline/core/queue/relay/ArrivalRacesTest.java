@@ -2,14 +2,20 @@ package dev.wayline.core.queue.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Move;
 import dev.wayline.core.proto.NewBatch;
+import dev.wayline.core.proto.Outgoing;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.partition.EnqueueRules;
+import dev.wayline.core.table.RowKey;
+import dev.wayline.core.table.RowKind;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Scripted races of the rules by which messages enter a partition. */
@@ -21,69 +27,69 @@ class ArrivalRacesTest {
           .setIsUnpinned(true)
           .build();
 
-  private final RelayQueue source = new RelayQueue();
+  private static final RowKey MARK_KEY = RowKind.RELAY_MARK.toKey();
+
+  private final RelayQueue source =
+      new RelayQueue(new RelayQueue.Destination(RootId.forShard(0), 0));
 
   @Test
   void lateCopyOfARelayAddsNothingToItsSuccessor() {
-    // The source's first owner sends part 1, and the destination starts to stage it.
+    // The source's first owner sends part 1, and its next owner parts 1 and 2.
     Command.Relay first = createRelay(1);
-    assertThat(RelayRules.selectNewParts(first, 0)).containsExactly(first.getPartsList());
-
-    // Its next owner sends parts 1 and 2, which are staged while the mark is still 0.
     Command.Relay second = createRelay(1, 2);
-    assertThat(RelayRules.decideRelay(first, 0, 0)).isEqualTo(new RelayRules.Accept(1));
-    assertThat(RelayRules.decideRelay(second, 0, 1)).isEqualTo(new RelayRules.Restart());
-
-    assertThat(RelayRules.selectNewParts(second, 1)).containsExactly(List.of(second.getParts(1)));
-    assertThat(RelayRules.decideRelay(second, 1, 1)).isEqualTo(new RelayRules.Accept(2));
-
+    assertThat(selectNewParts(first, 0))
+        .isEqualTo(new RelayRules.Selection(List.of(first.getPartsList()), Map.of(MARK_KEY, 1L)));
+    assertThat(selectNewParts(second, 1))
+        .isEqualTo(
+            new RelayRules.Selection(List.of(List.of(second.getParts(1))), Map.of(MARK_KEY, 2L)));
     // A buffered copy of the first relay must not lower the mark.
-    assertThat(RelayRules.decideRelay(first, 2, 2)).isEqualTo(new RelayRules.Duplicate());
+    assertThat(selectNewParts(first, 2)).isEqualTo(new RelayRules.Selection(List.of(), Map.of()));
   }
 
   @Test
-  void confirmationDropsOnlyTheRowsThatWereSent() {
-    source.addRow(new RelayQueue.PendingRow(1, 10, 1, false));
-    assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Send(List.of(1L)));
+  void twoRelaysOfOneSourceInACommandAddEachPartOnce() {
+    Command.Relay second = createRelay(1, 2);
+    assertThat(
+            RelayRules.selectNewParts(
+                List.of(createRelay(1), second, createRelay(1)),
+                List.of(MARK_KEY, MARK_KEY, MARK_KEY),
+                List.of(0L, 0L, 0L)))
+        .isEqualTo(new RelayRules.Selection(List.of(second.getPartsList()), Map.of(MARK_KEY, 2L)));
+  }
 
-    source.addRow(new RelayQueue.PendingRow(2, 10, 1, false));
-    assertThat(source.pollEffect(50, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.AwaitReply());
+  @Test
+  void confirmationDropsOnlyThePartsThatWereSent() {
+    addPart(1, 10, 1, false);
+    assertThat(startRelay()).containsExactly(1L);
+    addPart(2, 10, 1, false);
+    assertThat(source.isReady()).isFalse();
     source.confirmRelay();
-    assertThat(source.pollEffect(100, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Pause(200));
-
-    // A move ends the pause, but does not overtake the follow-up.
-    source.addRow(new RelayQueue.PendingRow(3, 10, 1, true));
-    assertThat(source.pollEffect(150, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Send(List.of(2L, 3L)));
+    assertThat(source.isReady()).isTrue();
+    assertThat(source.isUrgent()).isFalse();
+    // A move ends the wait for a turn, but does not overtake the follow-up.
+    addPart(3, 10, 1, true);
+    assertThat(source.isUrgent()).isTrue();
+    assertThat(startRelay()).containsExactly(2L, 3L);
     source.confirmRelay();
-    assertThat(source.pollEffect(450, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Finish());
+    assertThat(source.isEmpty()).isTrue();
   }
 
   @Test
   void sourceThatIsBehindDoesNotPause() {
-    source.addRow(new RelayQueue.PendingRow(1, RelayQueue.MAX_RELAY_BYTES, 1, false));
-    source.addRow(new RelayQueue.PendingRow(2, 10, 1, false));
-
-    assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Send(List.of(1L)));
+    addPart(1, RelayQueue.MAX_RELAY_BYTES, 1, false);
+    addPart(2, 10, 1, false);
+    assertThat(startRelay()).containsExactly(1L);
     source.confirmRelay();
-    assertThat(source.pollEffect(1, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Send(List.of(2L)));
+    assertThat(source.isUrgent()).isTrue();
+    assertThat(startRelay()).containsExactly(2L);
   }
 
   @Test
   void relayIsLimitedByItsMessageCount() {
     for (int number = 1; number <= 3; number++) {
-      source.addRow(
-          new RelayQueue.PendingRow(number, 10, RelayQueue.MAX_RELAY_MESSAGE_COUNT / 2, false));
+      addPart(number, 10, RelayQueue.MAX_RELAY_MESSAGE_COUNT / 2, false);
     }
-
-    assertThat(source.pollEffect(0, RelayQueue.INTERVAL_MILLIS))
-        .isEqualTo(new RelayQueue.Send(List.of(1L, 2L)));
+    assertThat(startRelay()).containsExactly(1L, 2L);
   }
 
   @Test
@@ -124,6 +130,19 @@ class ArrivalRacesTest {
         closedVersion,
         isOverloaded,
         ENQUEUE);
+  }
+
+  private void addPart(long number, int byteCount, int messageCount, boolean isMove) {
+    Outgoing header = Outgoing.newBuilder().setMessageCount(messageCount).setIsMove(isMove).build();
+    source.addPart(new OutgoingPart(number, header, byteCount));
+  }
+
+  private List<Long> startRelay() {
+    return Lists.transform(source.startRelay(), part -> part.number);
+  }
+
+  private static RelayRules.Selection selectNewParts(Command.Relay relay, long mark) {
+    return RelayRules.selectNewParts(List.of(relay), List.of(MARK_KEY), List.of(mark));
   }
 
   private static Command.Relay createRelay(long... numbers) {
