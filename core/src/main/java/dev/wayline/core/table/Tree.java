@@ -31,10 +31,13 @@ final class Tree {
   /** Oldest first. */
   final List<Layer> layers = new ArrayList<>();
 
-  private final Map<RowKey, InlineRow> inlineRows = new LinkedHashMap<>(4);
+  private final SequencedMap<RowKey, InlineRow> inlineRows = new LinkedHashMap<>(4);
 
-  /** The same rows, for scans. The resident tree sorts them only on demand. */
-  private final @Nullable NavigableMap<RowKey, InlineRow> sortedRows;
+  /**
+ * The rows that were inline at the last scan, and so a prefix of {@link #inlineRows}. Most rows
+ * leave before any scan.
+ */
+private @Nullable NavigableMap<RowKey, InlineRow> sortedRows;
 
   private final MemoryAccount memory;
   private final int rowOverheadBytes;
@@ -61,6 +64,9 @@ final class Tree {
     /** Whether the last version lacks the row, so that a delta need not remove it. */
     boolean isNew;
 
+/** Whether {@code sortedRows} has it. */
+boolean isSorted;
+
     InlineRow(Row row, boolean mayBeInLayer) {
       this.row = row;
       this.mayBeInLayer = mayBeInLayer;
@@ -70,7 +76,7 @@ final class Tree {
   Tree(StoredTree stored, boolean isPaged, MemoryAccount memory) {
     this.memory = memory;
     rowOverheadBytes = isPaged ? PAGED_ROW_OVERHEAD_BYTES : RESIDENT_ROW_OVERHEAD_BYTES;
-    sortedRows = isPaged ? new TreeMap<>() : null;
+    
     stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
     stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
   }
@@ -124,9 +130,7 @@ final class Tree {
       inline = new InlineRow(row, isReplacement);
       inline.isNew = changes != null;
       inlineRows.put(row.getKey(), inline);
-      if (sortedRows != null) {
-        sortedRows.put(row.getKey(), inline);
-      }
+      
     } else {
       countInline(inline.row, -1);
       inline.row = row;
@@ -147,7 +151,20 @@ final class Tree {
   }
 
   Iterator<Row> iterateInline(RowKey start) {
-    return Iterators.transform(listSorted(start).iterator(), inline -> inline.row);
+    if (inlineRows.isEmpty()) {
+return Collections.emptyIterator();
+}
+if (sortedRows == null) {
+sortedRows = new TreeMap<>();
+}
+for (InlineRow inline : inlineRows.sequencedValues().reversed()) {
+if (inline.isSorted) {
+break;
+}
+inline.isSorted = true;
+sortedRows.put(inline.row.getKey(), inline);
+}
+return Iterators.transform(sortedRows.tailMap(start, true).values().iterator(), inline -> inline.row);
   }
 
   /** Returns the size that the inline rows have in a layer, without the payloads that move. */
@@ -157,18 +174,6 @@ final class Tree {
       byteCount -= countMovedBytes.applyAsInt(inline.row);
     }
     return byteCount;
-  }
-
-  private Collection<InlineRow> listSorted(RowKey start) {
-    if (sortedRows != null) {
-      return sortedRows.tailMap(start, true).values();
-    }
-    List<InlineRow> rows = new ArrayList<>(inlineRows.values());
-    if (!start.equals(RowKey.MIN)) {
-      rows.removeIf(inline -> inline.row.getKey().isBefore(start));
-    }
-    rows.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
-    return rows;
   }
 
   long countLayerBytes() {
@@ -192,7 +197,9 @@ final class Tree {
   List<Row> beginFlush(long maxBytes) {
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
-    for (InlineRow inline : listSorted(RowKey.MIN)) {
+    List<InlineRow> sorted = new ArrayList<>(inlineRows.values());
+sorted.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
+for (InlineRow inline : sorted) {
       if (byteCount >= maxBytes) {
         break;
       }
@@ -209,9 +216,7 @@ final class Tree {
       changes.removedKeys.add(UnsafeByteOperations.unsafeWrap(row.getKey().bytes));
     }
     removed.isChanged = false;
-    if (sortedRows != null) {
-      sortedRows.remove(row.getKey());
-    }
+    if (removed.isSorted) { requireNonNull(sortedRows).remove(row.getKey()); }
     countInline(row, -1);
   }
 
