@@ -34,6 +34,9 @@ public final class Compactor {
   /** With objects of this many times the paged tree's size, the scan is negligible. */
   private static final int MAX_EVACUATED_BYTES_PER_TREE_BYTE = 8;
 
+  /** A checkpoint writes a row once, as a flush does, so it takes the short-lived rows itself. */
+  private static final int MAX_CHECKPOINT_FACTOR = 4;
+
   private static final int MAX_LAYER_COUNT = 200;
 
   /** A change of owner discards a merge, so a backlog of layers is reduced in short steps. */
@@ -106,7 +109,9 @@ public final class Compactor {
   public void prepareCheckpoint() {
     if (table.getInlineBytes() + content.getRecords().countTailBytes() >= flushBytes) {
       evacuateIfSparse(BUSY_SPACE_FACTOR, 64 * flushBytes);
-      startFlush();
+      if (!isFlushing) {
+        flushRows(MAX_CHECKPOINT_FACTOR * flushBytes, onChange);
+      }
     }
   }
 
@@ -168,6 +173,10 @@ public final class Compactor {
 
   /** Starts a flush while none is in progress. {@code onDone} also runs after a failure. */
   public void flushRows(Runnable onDone) {
+    flushRows(/* maxKeptBytes= */ 0, onDone);
+  }
+
+  private void flushRows(long maxKeptBytes, Runnable onDone) {
     checkState(!isFlushing, "%s is already being flushed", content.getId());
     isFlushing = true;
     commitCount = 0;
@@ -175,6 +184,7 @@ public final class Compactor {
     storage.counters().incrementCounter(Counter.FLUSHES);
     new Flush(content, storage.config().limits(), evacuatedNonces::contains)
         .start(
+            maxKeptBytes,
             () -> {
               isFlushing = false;
               endedFlushCount++;

@@ -49,13 +49,14 @@ final class Flush {
     this.trees = List.of(new TreeFlush(table.resident), new TreeFlush(table.paged));
   }
 
-  void start(Runnable onDone) {
+  /** See {@link Tree#planFlush} for {@code maxKeptBytes}. */
+  void start(long maxKeptBytes, Runnable onDone) {
     Join.<TreeFlush, TreeFlush>runAll(
         trees,
         (flush, onRead, _) -> {
           flush.absorbedLayers =
               flush.tree.selectMerge(
-                  flush.tree.estimateFlushedBytes(row -> getMovedData(row).size()),
+                  flush.tree.planFlush(maxKeptBytes, row -> getMovedData(row).size()),
                   limits.segmentBytes() / 8);
           flush.absorbedLayers.forEach(layer -> layer.isLocked = true);
           readAbsorbed(flush, () -> onRead.accept(flush));

@@ -8,12 +8,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +34,13 @@ final class Tree {
   private final SequencedMap<RowKey, InlineRow> inlineRows = new LinkedHashMap<>(4);
 
   /**
- * The rows that were inline at the last scan, and so a prefix of {@link #inlineRows}. Most rows
- * leave before any scan.
- */
-private @Nullable NavigableMap<RowKey, InlineRow> sortedRows;
+   * The rows that were inline at the last scan, and so a prefix of {@link #inlineRows}. Most rows
+   * leave before any scan.
+   */
+  private @Nullable NavigableMap<RowKey, InlineRow> sortedRows;
 
   private final MemoryAccount memory;
-  private final int rowOverheadBytes;
+  private final boolean isPaged;
   private long inlineBytes;
 
   /** Null unless the root commits through a log. */
@@ -64,8 +64,14 @@ private @Nullable NavigableMap<RowKey, InlineRow> sortedRows;
     /** Whether the last version lacks the row, so that a delta need not remove it. */
     boolean isNew;
 
-/** Whether {@code sortedRows} has it. */
-boolean isSorted;
+    /** Whether {@code sortedRows} has it. */
+    boolean isSorted;
+
+    /** Whether a flush has left it inline since its last change. */
+    boolean wasKept;
+
+    /** Whether the flush in progress leaves it inline. */
+    boolean isKept;
 
     InlineRow(Row row, boolean mayBeInLayer) {
       this.row = row;
@@ -75,8 +81,8 @@ boolean isSorted;
 
   Tree(StoredTree stored, boolean isPaged, MemoryAccount memory) {
     this.memory = memory;
-    rowOverheadBytes = isPaged ? PAGED_ROW_OVERHEAD_BYTES : RESIDENT_ROW_OVERHEAD_BYTES;
-    
+    this.isPaged = isPaged;
+
     stored.getLayersList().forEach(layer -> layers.add(new Layer(layer)));
     stored.getRowsList().forEach(encoded -> putRow(new Row(encoded), !layers.isEmpty()));
   }
@@ -130,10 +136,11 @@ boolean isSorted;
       inline = new InlineRow(row, isReplacement);
       inline.isNew = changes != null;
       inlineRows.put(row.getKey(), inline);
-      
+
     } else {
       countInline(inline.row, -1);
       inline.row = row;
+      inline.wasKept = false;
     }
     countInline(row, 1);
     if (changes != null && !inline.isChanged) {
@@ -152,28 +159,46 @@ boolean isSorted;
 
   Iterator<Row> iterateInline(RowKey start) {
     if (inlineRows.isEmpty()) {
-return Collections.emptyIterator();
-}
-if (sortedRows == null) {
-sortedRows = new TreeMap<>();
-}
-for (InlineRow inline : inlineRows.sequencedValues().reversed()) {
-if (inline.isSorted) {
-break;
-}
-inline.isSorted = true;
-sortedRows.put(inline.row.getKey(), inline);
-}
-return Iterators.transform(sortedRows.tailMap(start, true).values().iterator(), inline -> inline.row);
+      return Collections.emptyIterator();
+    }
+    if (sortedRows == null) {
+      sortedRows = new TreeMap<>();
+    }
+    for (InlineRow inline : inlineRows.sequencedValues().reversed()) {
+      if (inline.isSorted) {
+        break;
+      }
+      inline.isSorted = true;
+      sortedRows.put(inline.row.getKey(), inline);
+    }
+    return Iterators.transform(
+        sortedRows.tailMap(start, true).values().iterator(), inline -> inline.row);
   }
 
-  /** Returns the size that the inline rows have in a layer, without the payloads that move. */
-  long estimateFlushedBytes(ToIntFunction<Row> countMovedBytes) {
-    long byteCount = inlineBytes;
+  /**
+   * Chooses the rows that the next flush leaves inline, and returns the size that the others have
+   * in a layer, without the payloads that move.
+   *
+   * <p>A new resident row, or the tombstone of a key that has just been acquired, is usually
+   * replaced before the flush after it. Up to {@code maxKeptBytes} of such rows stay inline once.
+   */
+  long planFlush(long maxKeptBytes, ToIntFunction<Row> countMovedBytes) {
+    long keptBytes = 0;
+    long flushedBytes = 0;
     for (InlineRow inline : inlineRows.values()) {
-      byteCount -= countMovedBytes.applyAsInt(inline.row);
+      Row row = inline.row;
+      inline.isKept =
+          !inline.wasKept
+              && isPaged == row.isTombstone()
+              && keptBytes + row.getSize() <= maxKeptBytes;
+      inline.wasKept = true;
+      if (inline.isKept) {
+        keptBytes += row.getSize();
+      } else {
+        flushedBytes += row.getSize() - countMovedBytes.applyAsInt(row);
+      }
     }
-    return byteCount;
+    return flushedBytes;
   }
 
   long countLayerBytes() {
@@ -198,8 +223,9 @@ return Iterators.transform(sortedRows.tailMap(start, true).values().iterator(), 
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
     List<InlineRow> sorted = new ArrayList<>(inlineRows.values());
-sorted.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
-for (InlineRow inline : sorted) {
+    sorted.removeIf(inline -> inline.isKept);
+    sorted.sort((first, second) -> first.row.getKey().compareTo(second.row.getKey()));
+    for (InlineRow inline : sorted) {
       if (byteCount >= maxBytes) {
         break;
       }
@@ -216,7 +242,9 @@ for (InlineRow inline : sorted) {
       changes.removedKeys.add(UnsafeByteOperations.unsafeWrap(row.getKey().bytes));
     }
     removed.isChanged = false;
-    if (removed.isSorted) { requireNonNull(sortedRows).remove(row.getKey()); }
+    if (removed.isSorted) {
+      requireNonNull(sortedRows).remove(row.getKey());
+    }
     countInline(row, -1);
   }
 
@@ -228,7 +256,8 @@ for (InlineRow inline : sorted) {
 
   private long estimateMemoryBytes(long rowCount, long byteCount) {
     // An inline row is in memory both decoded and encoded.
-    return rowCount * rowOverheadBytes + 2 * byteCount;
+    return rowCount * (isPaged ? PAGED_ROW_OVERHEAD_BYTES : RESIDENT_ROW_OVERHEAD_BYTES)
+        + 2 * byteCount;
   }
 
   /**
