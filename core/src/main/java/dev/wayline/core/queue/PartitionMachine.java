@@ -144,6 +144,10 @@ final class PartitionMachine {
     return partition.getQueue();
   }
 
+  boolean isEvicted() {
+    return isEvicted;
+  }
+
   boolean isOpen() {
     return !isEvicted && partition.isOpen();
   }
@@ -236,6 +240,7 @@ final class PartitionMachine {
         scheduler.deliveries.getMessageCount(),
         scheduler.deliveries.getInFlightCount(),
         scheduler.blocked.getMessageCount());
+    partition.markSaved();
     return partition.encodeState();
   }
 

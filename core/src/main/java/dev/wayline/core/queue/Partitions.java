@@ -31,11 +31,11 @@ import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
 import dev.wayline.core.task.KeyClient;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -56,7 +56,7 @@ public final class Partitions implements StateMachine {
   private final Outbox outbox;
   private final Inbox inbox;
   private final Map<Digest, PartitionMachine> machines = new LinkedHashMap<>();
-  private final SequencedSet<PartitionMachine> changedMachines = new LinkedHashSet<>();
+  private final Queue<PartitionMachine> changedMachines = new ArrayDeque<>(1);
   private boolean isMaintenanceScheduled;
 
   public Partitions(
@@ -152,14 +152,13 @@ public final class Partitions implements StateMachine {
   @Override
   public void prepareCommit() {
     while (!changedMachines.isEmpty()) {
-      PartitionMachine machine = changedMachines.getFirst();
-      if (machine.equals(machines.get(machine.getDigest()))) {
+      PartitionMachine machine = changedMachines.remove();
+      if (!machine.isEvicted()) {
         machine.prepareCommit();
         // The keys of this root answer, and their tasks are claimed.
         root.getScope().runDeferredActions();
         root.getTable().putResident(toRowKey(machine.getDigest()), machine.saveState());
       }
-      changedMachines.remove(machine);
     }
     outbox.prepareCommit();
   }

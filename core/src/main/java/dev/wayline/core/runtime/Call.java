@@ -56,6 +56,9 @@ public final class Call implements CallView {
   /** Set once {@link Deduplicator} has found the request ID's time ahead of the cluster time. */
   boolean hasFutureId;
 
+  /** Its position in {@code OpenCalls}. */
+  final ListNode<Call> openNode = new ListNode<>(this);
+
   private @Nullable Cancellable deadlineTimer;
   private @Nullable CompletionTimer stageTimer;
   private MemoryPool.@Nullable Reservation replyMemory;

@@ -4,48 +4,43 @@ import com.google.common.collect.Comparators;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Priority;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /** The calls of one root that have no confirmed reply, in order of arrival. They outlive a load. */
 final class OpenCalls {
-  private final Set<Call> calls = new LinkedHashSet<>(4);
+  /** A hash set would cost each call an identity hash and two lookups. */
+  private final ListNode<Call> head = new ListNode<>(null);
 
   /** The data that calls have added since the last commit began. */
   private long uncommittedBytes;
 
   void addCall(Call call, int byteCount) {
-    calls.add(call);
+    reopenCall(call);
     uncommittedBytes += byteCount;
   }
 
   void reopenCall(Call call) {
-    calls.add(call);
+    call.openNode.appendTo(head);
   }
 
   /** Forgets a call whose reply is confirmed, although it may need further reads. */
   void confirmCall(Call call) {
-    calls.remove(call);
+    call.openNode.unlink();
   }
 
   void removeCall(Call call) {
-    calls.remove(call);
-    if (calls.isEmpty()) {
+    call.openNode.unlink();
+    if (isEmpty()) {
       uncommittedBytes = 0;
     }
   }
 
   boolean isEmpty() {
-    return calls.isEmpty();
-  }
-
-  Collection<Call> getCalls() {
-    return calls;
+    return !head.isLinked();
   }
 
   List<Call> copyCalls() {
-    return List.copyOf(calls);
+    return head.copyValues();
   }
 
   long getUncommittedBytes() {

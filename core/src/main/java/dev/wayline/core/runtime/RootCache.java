@@ -321,7 +321,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   }
 
   private void reloadRoot() {
-    loadRoot(OpenCalls.getHighestPriority(openCalls.getCalls()));
+    loadRoot(OpenCalls.getHighestPriority(openCalls.copyCalls()));
   }
 
   @Override
@@ -370,7 +370,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
       discardedRoot = root;
       root = null;
     }
-    openCalls.getCalls().forEach(call -> call.markReturned(true));
+    openCalls.copyCalls().forEach(call -> call.markReturned(true));
   }
 
   private void close() {

@@ -265,6 +265,12 @@ public final class RootHost {
 
   /** Returns the size of a command that adds its data to the root, or else 0. */
   private static int getDataBytes(Command command) {
+    if (command.hasComplete()) {
+      // Nothing else needs the serialized size of a local completion.
+      return ROW_OVERHEAD_BYTES
+          + command.getNewState().getData().size()
+          + command.getComplete().getFollowUps().size();
+    }
     return CommandType.of(command).addsData()
         ? command.getSerializedSize()
             + ROW_OVERHEAD_BYTES * Math.max(0, command.getEnqueue().getBatchesCount() - 1)

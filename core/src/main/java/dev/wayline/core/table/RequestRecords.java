@@ -150,9 +150,11 @@ public final class RequestRecords {
   }
 
   long countTailBytes() {
-    return periods.stream()
-        .mapToLong(period -> period.getBytesAfter(period.parts.size()).size())
-        .sum();
+    long byteCount = 0;
+    for (RecordPeriod period : periods) {
+      byteCount += period.getBytesAfter(period.parts.size()).size();
+    }
+    return byteCount;
   }
 
   boolean hasPartIn(LongPredicate isSelectedNonce) {

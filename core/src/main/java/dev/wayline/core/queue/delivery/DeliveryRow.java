@@ -27,6 +27,9 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
   final int messageCount;
   final MessagePriority priority;
 
+  /** A copy, since each status request visits all rows. */
+  long readyWallMillis;
+
   /** Only the {@link DeliveryTable} changes it. */
   DeliveryState state;
 
@@ -89,6 +92,7 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
     key = message.getKey();
     messageCount = MessageRules.countMessages(entry);
     priority = message.getTraits().getPriority();
+    readyWallMillis = MessageRules.getReadyWallMillis(entry);
     attempt = message.getAttempt();
     token = message.getToken();
     nonce = message.getDeliveryNonce();

@@ -87,9 +87,7 @@ public final class DeliveryTable {
 
   /** Returns when the oldest message became ready, or {@link Long#MAX_VALUE}. */
   public long getFirstReadyWallMillis() {
-    return streamRows()
-        .mapToLong(row -> MessageRules.getReadyWallMillis(row.getContent()))
-        .reduce(Long.MAX_VALUE, Math::min);
+    return streamRows().mapToLong(row -> row.readyWallMillis).reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns the rows in the order of their sequence numbers. */
@@ -154,6 +152,7 @@ public final class DeliveryTable {
   /** Stores a staged row, whose {@code entry} now locates its item. */
   public void publishRow(DeliveryRow row, Entry entry) {
     row.isStaged = false;
+    row.readyWallMillis = MessageRules.getReadyWallMillis(entry);
     countRow(row, 1);
     replaceContent(row, entry);
   }

@@ -89,14 +89,11 @@ public final class MessageMover extends BackgroundJob {
     if (batch.getMove().getGeneration() < root.getFormat().getGeneration()) {
       return;
     }
-    MoveTotals.Builder totals = getTotals(batch.getMove());
-    List<Long> received =
-        MoveRules.addToTotal(
-            totals.getReceivedList(),
-            batch.getMove().getOrigin().getPartition(),
-            batch.getMessageCount(),
-            root.getNumberFloor());
-    totals.clearReceived().addAllReceived(received);
+    MoveRules.addReceived(
+        getTotals(batch.getMove()),
+        batch.getMove().getOrigin().getPartition(),
+        batch.getMessageCount(),
+        root.getNumberFloor());
   }
 
   @Override
@@ -270,11 +267,8 @@ public final class MessageMover extends BackgroundJob {
                 .clearDueWallMs();
           }
           movedBatches.put(index, batch.toBuilder().setMove(move).build());
-          MoveTotals.Builder totals = getTotals(move.build());
-          List<Long> sent =
-              MoveRules.addToTotal(
-                  totals.getSentList(), index, batch.getMessageCount(), root.getNumberFloor());
-          totals.clearSent().addAllSent(sent);
+          MoveRules.addSent(
+              getTotals(move.build()), index, batch.getMessageCount(), root.getNumberFloor());
           partition.groups.countEvent(batch.getTraits(), GroupEvent.MOVED, batch.getMessageCount());
           root.getCounters().addToCounter(Counter.MOVED_MESSAGES, batch.getMessageCount());
         });

@@ -1,7 +1,6 @@
 package dev.wayline.core.queue.relay;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.Payloads;
@@ -126,11 +125,18 @@ public final class MoveRules {
             new TreeMap<>(Maps.transformValues(parts, part -> part.toMovedBatch(batch, origin))));
   }
 
-  /** Returns {@code totals} with {@code count} more messages at {@code index}. */
-  static List<Long> addToTotal(List<Long> totals, int index, int count, long numberFloor) {
-    long[] sums = Longs.ensureCapacity(Longs.toArray(totals), index + 1, 0);
-    sums[index] = Math.max(sums[index], numberFloor) + count;
-    return Longs.asList(sums);
+  static void addSent(MoveTotals.Builder totals, int target, int count, long numberFloor) {
+    while (totals.getSentCount() <= target) {
+      totals.addSent(0);
+    }
+    totals.setSent(target, Math.max(totals.getSent(target), numberFloor) + count);
+  }
+
+  static void addReceived(MoveTotals.Builder totals, int source, int count, long numberFloor) {
+    while (totals.getReceivedCount() <= source) {
+      totals.addReceived(0);
+    }
+    totals.setReceived(source, Math.max(totals.getReceived(source), numberFloor) + count);
   }
 
   /** Returns whether a partition has sent more to another than that one had received. */

@@ -30,6 +30,7 @@ public abstract class SubqueueContext {
   private final PartitionState.Builder state;
   private final Digest queueDigest;
   private final Runnable onChange;
+  private boolean isChanged;
 
   protected SubqueueContext(
       RootView root, Digest queueDigest, PartitionState stored, Runnable onChange) {
@@ -61,7 +62,15 @@ public abstract class SubqueueContext {
 
   /** Has the next commit prepare and store this partition. */
   public void markChanged() {
-    onChange.run();
+    if (!isChanged) {
+      isChanged = true;
+      onChange.run();
+    }
+  }
+
+  /** Follows the commit's use of {@link #encodeState}. */
+  public void markSaved() {
+    isChanged = false;
   }
 
   void notifyRowObservers(RowKey key, Entry entry) {
