@@ -44,7 +44,7 @@ public final class BlockCache {
     private final SequencedMap<Address, V> values = new LinkedHashMap<>(16, 0.75f, true);
     private final ToIntFunction<V> weigher;
     private final Consumer<V> onRemoval;
-    private final long capacityBytes;
+    final long capacityBytes;
     private long usedBytes;
 
     Region(long capacityBytes, ToIntFunction<V> weigher, Consumer<V> onRemoval) {

@@ -106,8 +106,11 @@ public final class TreeReader {
   Optional<RowKey> visitRows(RowKey start, RowKey end, int maxBytes, Consumer<RowCursor> visitor) {
     int missCount = misses.size();
     List<RowCursor> cursors = new ArrayList<>(tree.layers.size() + 1);
+    // Beyond this, the layers would evict each other's blocks before the scan reaches them.
+    long cachedBytes = fetcher.cache.blocks.capacityBytes / 2 / Math.max(1, tree.layers.size());
     for (Layer layer : tree.layers) {
-      int readAheadBytes = Math.max(8 * maxBytes, (int) (readAheadFraction * layer.getByteCount()));
+      long neededBytes = Math.max(8L * maxBytes, (long) (readAheadFraction * layer.getByteCount()));
+      int readAheadBytes = (int) Math.min(neededBytes, Math.max(maxBytes, cachedBytes));
       cursors.add(
           RowCursor.overBlocks(new BlockIterator(layer, start, end, readAheadBytes), start));
     }
