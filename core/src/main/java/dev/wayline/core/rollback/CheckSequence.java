@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  * can go back without an interruption, so an earlier check proves nothing about that request.
  *
  * <p>A read of the newest {@link RollbackMarker} version passes. Any other result may be stale, so
- * a write check decides. Every loop may request a check; the rest belongs to {@code mainLoop}.
+ * after a few of them a write check decides. Every loop may request a check; the rest belongs to
+ * {@code mainLoop}.
  */
 final class CheckSequence {
   /** The requests of this time share a read, unless no read is in flight. */
@@ -28,6 +29,9 @@ final class CheckSequence {
   static final long SLOW_READ_MILLIS = 300;
 
   private static final int MAX_READ_COUNT = 16;
+
+  /** This many consecutive reads of an old version start a write check. */
+  private static final int MAX_STALE_READ_COUNT = 3;
 
   private final Loop mainLoop;
   private final Consumer<Consumer<RollbackMarker.Verdict>> readChecker;
@@ -44,6 +48,7 @@ final class CheckSequence {
   private long failedReadNumber;
   private long readStartMillis;
   private int readCount;
+  private long staleReadCount;
 
   private record Waiter(long checkNumber, Loop loop, Runnable task) {}
 
@@ -143,11 +148,17 @@ final class CheckSequence {
           slowTimer.cancel();
           readCount--;
           if (verdict == RollbackMarker.Verdict.INTACT) {
+            staleReadCount = 0;
             passedReadNumber = Math.max(passedReadNumber, checkNumber);
             recordPass(checkNumber);
             return;
           }
           if (verdict != RollbackMarker.Verdict.INCONCLUSIVE && !hasPassed(checkNumber)) {
+            // Each write makes the next seconds' reads stale again, and costs more than a read.
+            if (++staleReadCount < MAX_STALE_READ_COUNT) {
+              startRead();
+              return;
+            }
             startWriteCheck.run();
           }
           recordFailedRead(checkNumber);

@@ -37,6 +37,20 @@ final class RollbackMarkerCostTest {
   }
 
   @Test
+  void staleReadsOfTheMarkerCauseFewWrites() {
+    cluster.getStore().setFaults(Faults.NONE.withStaleReads(0.2, 5_000));
+    long earlierWriteCount = cluster.getRollbackMarkerWriteCount();
+
+    for (int index = 0; index < 1000; index++) {
+      simulation.clients.createCall(createAcquire(index)).start(_ -> {});
+      simulation.scheduler.runForMillis(10);
+    }
+
+    // Five are periodic.
+    assertThat(cluster.getRollbackMarkerWriteCount() - earlierWriteCount).isLessThan(20);
+  }
+
+  @Test
   void slowWritesAreWaitedForOnce() {
     cluster.setWriteDelayMillis(SLOW_MILLIS);
     assertThat(measureMeanMillis(RollbackMarkerCostTest::createAcquire))
