@@ -287,10 +287,7 @@ public final class Enqueuer {
           share < batch.getMessageCount() && mover.isSplitOnArrival(batch)
               ? batch.toBuilder().setMessageCount(share).build()
               : batch);
-      // The other partitions have about as many idle consumers, so the keys are needed at once.
-      if (stager.isEnabled()
-          && mover.isSplitOnArrival(batch)
-          && share <= consumers.getWaiterCount()) {
+      if (stager.isEnabled() && mover.isSplitOnArrival(batch) && canDeliverAtOnce(share)) {
         keys.preloadKeys(EnqueuedBatches.listKeys(batch));
       }
     }
@@ -298,6 +295,13 @@ public final class Enqueuer {
       appender.closeBatch();
     }
     return firstSequence;
+  }
+
+  /** The other partitions are in about the same state. Behind a backlog, a read would expire. */
+  private boolean canDeliverAtOnce(int taskCount) {
+    return taskCount <= consumers.getWaiterCount()
+        && !consumers.acquirer.isThrottled()
+        && consumers.scheduler.getSubqueues().countWaiting() <= taskCount;
   }
 
   /** Acquires a single task's key for an idle consumer, while the task's item is being written. */
