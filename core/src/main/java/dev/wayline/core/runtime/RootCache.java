@@ -113,6 +113,14 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     return commits.listLogPositions();
   }
 
+  RootId getId() {
+    return id;
+  }
+
+  boolean isClosed() {
+    return phase == Phase.CLOSED;
+  }
+
   OpenCalls getOpenCalls() {
     return openCalls;
   }

@@ -23,11 +23,9 @@ import dev.wayline.core.table.BlockCache;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,16 +40,13 @@ public final class RootHost {
   /** Each run of an enqueue becomes a row, however few bytes it has. */
   private static final int ROW_OVERHEAD_BYTES = 600;
 
-  /** Unused key roots beyond this count would be copied by each young collection. */
-  private static final int MAX_RECENT_KEY_COUNT = 2048;
-
   private final Storage storage;
   private final LoopContext context;
   private final MachineFactory machines;
   private final Consumer<Call> rerouter;
 
   private final Map<RootId, RootCache> caches = new HashMap<>();
-  private final SequencedSet<RootCache> recentKeys = new LinkedHashSet<>();
+  private final KeyRetention keyRetention;
 
   /** The changes of owners in the last {@link GracePeriods#MAX_GRACE_MILLIS}. */
   private final Deque<Move> recentMoves = new ArrayDeque<>();
@@ -73,6 +68,7 @@ public final class RootHost {
 
     this.machines = machines;
     this.rerouter = rerouter;
+    this.keyRetention = new KeyRetention(storage.loop());
     long cacheBytes = storage.cacheBytes();
     CommitPacer pacer = new CommitPacer(storage.loop());
     this.context =
@@ -116,7 +112,7 @@ public final class RootHost {
     call.startStageTimer(storage.counters());
     cache.submitCall(call, dataBytes);
     if (call.getRootId().isSingleKey()) {
-      markRecent(cache);
+      keyRetention.recordUse(cache);
     }
   }
 
@@ -128,14 +124,7 @@ public final class RootHost {
       storage.counters().incrementCounter(Counter.PRELOADED_KEYS);
       RootCache cache = addCache(id);
       cache.start(Priority.NORMAL, findMoveMillis(id));
-      markRecent(cache);
-    }
-  }
-
-  private void markRecent(RootCache key) {
-    recentKeys.addLast(key);
-    if (recentKeys.size() > MAX_RECENT_KEY_COUNT) {
-      recentKeys.removeFirst().evictIfUnused();
+      keyRetention.recordUse(cache);
     }
   }
 
@@ -219,7 +208,7 @@ public final class RootHost {
 
   private void onClosed(RootId id, RootCache cache, List<Call> openCalls) {
     caches.remove(id, cache);
-    recentKeys.remove(cache);
+    keyRetention.removeKey(cache);
     for (Call call : openCalls) {
       openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
       call.resetRoute();
