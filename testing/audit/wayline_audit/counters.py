@@ -11,7 +11,7 @@ from .client import create_connection
 
 COUNTER_PATTERN = re.compile(
     r"^wayline_(moved_messages|spread_runs|prefetched_leases|same_root_tasks|cas_conflicts"
-    r"|expired_keys)_total (\S+)$",
+    r"|expired_keys|log_entries|log_fences)_total (\S+)$",
     re.MULTILINE,
 )
 
