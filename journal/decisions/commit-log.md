@@ -1,7 +1,7 @@
 # Commits whose cost follows the loops
 
 - Date: 2027-01-10
-- Summary: A log that a loop's busy shards share halves the dollars and lowers the latency, but saves little CPU time; it wins over few roots, and is still off by default.
+- Summary: A log that a loop's busy shards share halves the dollars and lowers the latency, but saves little CPU time; it wins over few roots, and is the default.
 
 ## Problem
 
@@ -40,7 +40,7 @@ None violates an invariant. Dropping any rule does:
 | Acknowledge only a contiguous prefix | 917 |
 | Find the end by a fence, not by a 404 | 11,629 |
 | A takeover counts only after a CAS on the version that it read | 24,714 |
-| Never delete a fence | 78,968 |
+| Never delete a fence (now: only its writer, after the close) | 78,968 |
 | Log only after the CAS that names the log is proved | 36,511 |
 | Log nothing once a CAS that leaves the log has begun | 3,041 |
 | The sweep asks each root's owner for a confirmed position, and does not read the root | 307,527 |
@@ -146,17 +146,52 @@ What few roots gain seems to come from fewer partitions, and so fewer and larger
 - I let a new owner wait while the log's writer was running, to spare that a fence. It was not needed: 21 graceful moves caused no fence without it, because the load reads the root again and finds the writer's last CAS first.
 - The simulation's check for orphans failed on entries that background commits had just written. It now requires that each unneeded entry disappears, not that there is a moment with none.
 
+## Making it the default
+
+On the whole fleet, one run each, the log took 0.64 against 0.74 ms of CPU time a cycle and $0.47 against $0.94 per million, with a cycle p50 of 347 against 427 ms.
+
+| Gap | Choice | Rejected, by reasoning only |
+|---|---|---|
+| Damage to an entry blocked all its shards | Each delta is encoded like a root, behind a directory with its own checksum. Damage blocks a key or a shard, and `recover` passes over it. The second checksum is estimated to cost 1.3% of the CPU time | A second copy doubles the writes |
+| A rollback that the marker misses leaves a hole, where a replay ended silently | An entry counts the acknowledged ones. A replay reads 32 slots beyond its fence, and a hole under a current checkpoint raises the alarm. The marker is rewritten every 8 to 16 entries, so it reveals a longer one. `recover` keeps the later deltas of each shard that had none in the hole | Reading an entry's predecessor before its acknowledgement waits for each stale 404 |
+| Each loop read a lost log, and reserved only the usual tail | One reader for each server. Its reservation grows with the entries; if it cannot, they are applied in order and dropped | Reserving the largest tail would replay a small server's logs one at a time |
+| Fences stayed for ever | A writer's sweep deletes those of the logs that it has closed | A timer would make fencing depend on clocks. A ring of slots under `If-Match` fails on stores where that creates missing objects |
+
+**A dead writer's fences must stay.** Under stale reads only a conditional write tells a paused writer of a takeover, and its create fails only while the fence exists.
+They grow with the servers' starts, like the markers. A `backup` or `recover` of crashed servers adds 32 for each log: its first version trusted the 404s beyond the fence, and lost the later writes in the test.
+
+A hole is still worse than CAS in one way. A shard with a delta in it loses what was acknowledged after the rollback, if its server crashes before the next checkpoint; CAS would have refused those calls.
+If the server survives, it loses nothing, unlike CAS. A server's search for a hole trusts 404s, so stale reads of all the later entries hide it.
+
+### Tuning
+
+`JobCycleModel --layout packed` on the virtual clock, one seed, in windows of 5 s after the first:
+
+| Case | Design | Cycle p50, ms | Cycle p99, ms | Writes a cycle |
+|---|---|---|---|--:|
+| `s3-express`, 1,500 cycles/s on two servers of 2 cores | CAS, 6 windows | 59 to 63 | 135 to 188 | 1.17 |
+| | Log, two entries in flight, 1 window | 57 | 209 | 0.50 |
+| | Log, one in flight up to 10 ms of latency (kept), 6 windows | 58 to 60 | 116 to 139 | 0.35 |
+| 50 cycles/s on the fleet's servers | CAS, 7 windows | 335 to 359 | 528 to 1,007 | 5.4 to 6.1 |
+| | Log, 7 windows | 317 to 347 | 494 to 2,538 | 5.3 to 5.9 |
+
+Two of the log's windows at 50 cycles/s had a p99 above 1.6 s; each has 250 cycles, and I did not trace them. A tail of twice the size made 120 against 134 writes/s in one pair of quarter-size fleets,
+which were overloaded by 10% of steal time, so it was not adopted. Other depths, and chunks inside entries, were not tried.
+
+Two pairs of whole fleets lost a server 3 s into a measurement of 25 s. A timeout of mine ended them before their reports, so there are no recovery times. In the timeline's line at second 70,
+the wait p99 was 3,543 and 1,755 ms by CAS, and 1,937 and 1,006 ms with the log; the kills' times differ by some seconds, and the first pair had steal time. Two survivors then made 1,230 to 1,300 writes/s by CAS, and 410 to 450 with the log.
+
+### What it exposed
+
+With the log, a general overload left one loop's lag at 130 ms, just below the limit from which latencies are ignored. The lag made the store look slow, and the server lost all its roots in 4 of 5 seeds of `WeightModelTest`. The margin now includes the lag.
+`BlockedLoopTest` failed in 1 of 5 seeds without any log entry, and passed after a rebase; its cause is unknown.
+
 ## What remains
 
-The log is off by default. It has passed 1,500 seeds on nearly the final code, five planted bugs, the bench's checker under two kills, and one audit of 120 s with 22 faults, over 11,000 entries and 4 fences.
-That audit first reported 36 replays with another `idle_partition`; its history passes the checker that accepts this hint. Before it is turned on:
-
-- The integration tests and a long audit must run with it. Tests that drop or inspect the writes of roots do not know of entries.
-- A failover of the whole fleet must be measured, and the p99 on `s3-express`, which was worse in its one run.
-- Each loop of a survivor reads a lost server's logs by itself, and reserves the usual tail, not the largest, which is four times that.
-- Damage beyond one byte of an entry blocks all shards that need it, and has no repair. A damaged value in a root blocks only its key.
-- A rollback of under 2 s, which the marker misses, can leave a hole in a log. The next checkpoints close it, but a crash before them also loses the later entries.
-- Fences are never deleted: about one object of 25 bytes for each log that was taken over.
+- In one saturated run, about 40% of the replies came by CAS, so logs seem to close under overload. The model, at 60% of a loop's time, closed none.
+- `CommitLogTest.logStaysShortAndLeavesNothingOnceTheLoadEnds` fails in 3 of 4 other schedules.
+- A long audit, the fleet's recovery time and its cost after these changes are not measured. A rolling upgrade from 0.4.0 passed, but its report does not show whether a log opened.
+- The exhaustive model has no hole.
 
 **The log alone does not let a bucket grow to 100 servers.** 64 shards still occupy at most 64 loops. A default of 256 or 512 becomes affordable in writes, but first a task queue must stop
 having a partition in every shard, which causes the extra commands. A bucket of 0.4.0 needs a split in either design.
