@@ -79,7 +79,7 @@ def tracer():
     return pytest.importorskip("opentelemetry.sdk.trace").TracerProvider().get_tracer("test")
 
 
-def test_trace_continues_from_the_enqueue_through_follow_ups(cluster, client, tracer):
+def test_trace_continues_from_the_enqueue_through_follow_ups(cluster, tracer):
     from opentelemetry import propagate
 
     def assert_parent(task, span):
@@ -97,8 +97,7 @@ def test_trace_continues_from_the_enqueue_through_follow_ups(cluster, client, tr
             task.complete(follow_ups=follow_ups)
         with tracer.start_as_current_span("another trace"):
             queue.receive_task(wait=60).complete(follow_ups=follow_ups)
-        # This client has no injector.
-        client.get_queue("trace").receive_task(wait=60).complete(follow_ups=follow_ups)
+        queue.receive_task(wait=60).complete(follow_ups=follow_ups)  # No span is current.
 
         with queue.receive_task(wait=60) as task:
             assert_parent(task, child)

@@ -14,11 +14,12 @@ _TRACE_PREFIX_LENGTH = 35
 
 def add_trace_context(
     messages: list[Json], injector: TraceInjector | None, task_attributes: Mapping[str, str]
-) -> list[Json]:
+) -> None:
     """Gives the encoded `messages` the current span, unless their task has another trace."""
+    if not injector or not messages:
+        return
     context: dict[str, str] = {}
-    if injector and messages:
-        injector(context)
+    injector(context)
     parent = task_attributes.get(_PARENT)
     if parent and not context.get(_PARENT, "").startswith(parent[:_TRACE_PREFIX_LENGTH]):
         context = {key: task_attributes[key] for key in _INHERITED_NAMES if key in task_attributes}
@@ -27,7 +28,6 @@ def add_trace_context(
         # A message keeps its own context, and gets none that would make a server refuse it.
         if _PARENT not in attributes and _is_within_limits(merged := context | attributes):
             message["attributes"] = merged
-    return messages
 
 
 def _is_within_limits(attributes: Mapping[str, str]) -> bool:
