@@ -46,7 +46,7 @@ public final class ClientOptions {
   final @Nullable Supplier<String> bearerToken;
   final Supplier<ChannelCredentials> credentials;
   final String owner;
-  final Consumer<Map<String, String>> traceInjector;
+  final @Nullable Consumer<Map<String, String>> traceInjector;
   final Duration callTimeout;
   final Duration resumeTimeout;
   final EventLoops eventLoops;
@@ -130,7 +130,7 @@ public final class ClientOptions {
     private @Nullable String preferredEndpoint;
     private @Nullable Supplier<String> bearerToken;
     private String owner = DEFAULT_OWNER;
-    private Consumer<Map<String, String>> traceInjector = attributes -> {};
+    private @Nullable Consumer<Map<String, String>> traceInjector;
     private Duration callTimeout = Duration.ofSeconds(30);
     private Duration resumeTimeout = DEFAULT_RESUME_TIMEOUT;
     private @Nullable EventLoops eventLoops;
@@ -226,7 +226,8 @@ public final class ClientOptions {
     /**
      * Sets a function that puts the calling thread's trace context into a map. New messages and
      * follow-ups get it as attributes, except in an enqueue with the caller's request ID, whose
-     * repeats must be equal. Without one, follow-ups still inherit their task's context.
+     * repeats must be equal. A follow-up gets its task's context if the current one is of another
+     * trace.
      */
     public Builder setTraceInjector(Consumer<Map<String, String>> injector) {
       traceInjector = injector;

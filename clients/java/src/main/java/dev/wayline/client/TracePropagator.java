@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Puts a W3C trace context into the attributes of new messages. */
-record TracePropagator(Consumer<Map<String, String>> injector) {
+/** Puts a W3C trace context into the attributes of new messages, if it has an injector. */
+record TracePropagator(@Nullable Consumer<Map<String, String>> injector) {
   private static final String PARENT = "traceparent";
   private static final List<String> INHERITED_NAMES = List.of(PARENT, "tracestate", "baggage");
 
@@ -33,7 +34,7 @@ record TracePropagator(Consumer<Map<String, String>> injector) {
 
   /** Uses the current span if it belongs to the trace of {@code task}, and else the task's own. */
   List<FollowUp> addToFollowUps(List<FollowUp> followUps, Delivery task) {
-    if (followUps.isEmpty()) {
+    if (injector == null || followUps.isEmpty()) {
       return followUps;
     }
     Map<String, String> context = captureContext();
@@ -57,7 +58,9 @@ record TracePropagator(Consumer<Map<String, String>> injector) {
 
   private Map<String, String> captureContext() {
     Map<String, String> context = new TreeMap<>();
-    injector.accept(context);
+    if (injector != null) {
+      injector.accept(context);
+    }
     return context;
   }
 
