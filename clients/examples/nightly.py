@@ -58,9 +58,11 @@ def schedule_run(client, date):
     return group
 
 
-def extract_region(task):
+def extract_region(task, failing_region=None):
     """Fans out. The batches join the task's group, so the report waits for them too."""
     date, region = json.loads(task.body)
+    if region == failing_region:
+        raise wayline.PermanentError(f"the orders of {region} have an unknown column")
     orders = query_orders(date, region)
     return wayline.Completion(
         follow_ups=[
@@ -101,9 +103,9 @@ def write_report(client, task):
     return wayline.Completion(encode_json({"order_count": order_count, "revenue": revenue}))
 
 
-def start_workers(client):
+def start_workers(client, failing_region):
     handlers = {
-        "sales/extract": extract_region,
+        "sales/extract": lambda task: extract_region(task, failing_region),
         "sales/transform": transform_batch,
         "sales/report": lambda task: write_report(client, task),
     }
@@ -116,12 +118,22 @@ def start_workers(client):
         ).start()
 
 
+def print_progress(run):
+    """A dead letter keeps the report waiting, until an operator redrives or skips it."""
+    counts = (f"{queue}: {each.done_count} done" for queue, each in run.queues.items())
+    print(f"{run.status.pending_count} pending", *counts, sep=", ", flush=True)
+    for message in run.awaited_messages:
+        if message.state == "dead" and message.attempts:
+            worker, error = message.attempts[-1].owner, message.last_error.partition("\n")[0]
+            print(f"{message.key} is a dead letter; on {worker}: {error}", flush=True)
+
+
 def wait_for_report(client, group, date):
     while (report := client.read_state(format_name(date, "report"))) is None:
-        status = group.get_status()
-        print(status, flush=True)
-        if status.reason:
-            raise SystemExit(f"the group {group.name} cannot finish: {status.reason}")
+        run = group.describe()
+        print_progress(run)
+        if run.status.reason:
+            raise SystemExit(f"the group {group.name} cannot finish: {run.status.reason}")
         time.sleep(1)
     return report.data.decode()
 
@@ -136,10 +148,11 @@ def main():
         help="`schedule` starts the run and waits for its report, and `work` runs only workers",
     )
     parser.add_argument("--date", default=str(datetime.date.today()), help="names the run")
+    parser.add_argument("--failing-region", choices=REGIONS, help="gives the workers a bug")
     arguments = parser.parse_args()
     client = wayline.Client()
     if arguments.role != "schedule":
-        start_workers(client)
+        start_workers(client, arguments.failing_region)
     if arguments.role == "work":
         threading.Event().wait()
     group = schedule_run(client, arguments.date)

@@ -31,12 +31,12 @@ def compute_expected_report():
 
 
 @contextlib.contextmanager
-def start_example(cluster, role, output=subprocess.PIPE):
+def start_example(cluster, role, output=subprocess.PIPE, flags=()):
     environment = create_environment(
         WAYLINE_ENDPOINTS=",".join(cluster.endpoints),
         PYTHONPATH=str(REPOSITORY / "clients/python/src"),
     )
-    command = [sys.executable, SCRIPT, role, f"--date={DATE}"]
+    command = [sys.executable, SCRIPT, role, f"--date={DATE}", *flags]
     with subprocess.Popen(command, env=environment, stdout=output, text=True) as process:
         try:
             yield process
@@ -85,3 +85,28 @@ def test_report_is_exact_while_workers_and_servers_are_killed(tmp_path, layout):
         assert client.get_queue("sales/report").get_status().ready_count == 0
         assert client.read_state(f"sales/{DATE}/report").version == 1
         assert "resumes at order" in worker_log.read_text()
+
+
+@pytest.mark.parametrize("layout", ["objects", "packed"])
+def test_poison_task_is_found_and_redriven_while_servers_are_killed(tmp_path, layout):
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(start_dev_cluster(tmp_path, f"--layout={layout}"))
+        client = stack.enter_context(wayline.Client(cluster.endpoints, timeout=120))
+        scheduler = stack.enter_context(start_example(cluster, "schedule"))
+        queue = client.get_queue("sales/extract")
+        with start_example(cluster, "work", subprocess.DEVNULL, ["--failing-region=west"]) as old:
+            line = next(line for line in scheduler.stdout if "dead letter" in line)
+            assert f"sales/{DATE}/west" in line
+            assert f":{old.pid}: " in line
+            assert "unknown column" in line
+            queue.pause("west has a new column")
+            cluster.signal_server(cluster.endpoints[0], signal.SIGKILL)
+            (run,) = client.list_groups("sales/", state="closed")
+            client.get_group(run.name).redrive()
+            cluster.signal_server(cluster.endpoints[1], signal.SIGKILL)
+            wait_until(lambda: queue.list_messages(key=f"sales/{DATE}/west"), 120)
+
+        stack.enter_context(start_example(cluster, "work", subprocess.DEVNULL))
+        queue.resume()
+
+        assert read_report(scheduler) == compute_expected_report()
