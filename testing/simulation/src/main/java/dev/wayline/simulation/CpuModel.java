@@ -2,16 +2,14 @@ package dev.wayline.simulation;
 
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The CPU time of a warm server's work, as a linear function of its counters. A loop starts no task
  * until the previous one's time has passed. journal/decisions/virtual-cpu.md has the calibration.
- *
- * @param coreCount each server's loops, without the control loop
- * @param slowdown multiplies every cost, so that a test saturates a loop with a smaller load
- * @param firstServerSlowdown multiplies the first server's costs once more
  */
-record CpuModel(int coreCount, double slowdown, double firstServerSlowdown) {
+final class CpuModel {
   static final double TASK_MICROS = 4;
 
   /** The kernel, the transport and the frontend. */
@@ -22,8 +20,53 @@ record CpuModel(int coreCount, double slowdown, double firstServerSlowdown) {
   private static final double STORE_REQUEST_MICROS = 55;
   private static final double STORE_KILOBYTE_MICROS = 2;
 
+  /** A system call that writes or reads a peer connection, with its wake-up. */
+  private static final double PEER_SYSTEM_CALL_MICROS = 10;
+
+  private static final long PEER_TICK_MILLIS = 10;
+
+  private final int coreCount;
+  private final double slowdown;
+  private final Map<String, Double> factorsByAddress = new HashMap<>();
+  private final Map<Link, Long> lastFlushTicks = new HashMap<>();
+
+  /** Responses travel on the caller's connection, so two of them lead from a server to a peer. */
+  private record Link(String source, String destination, boolean isResponse) {}
+
+  /**
+   * @param coreCount each server's loops, without the control loop
+   * @param slowdown multiplies every cost, so that a test saturates a loop with a smaller load
+   */
+  CpuModel(int coreCount, double slowdown) {
+    this.coreCount = coreCount;
+    this.slowdown = slowdown;
+  }
+
+  int getCoreCount() {
+    return coreCount;
+  }
+
+  /** Multiplies the costs of one server by {@code factor} from now on. */
+  void slowDownServer(String address, double factor) {
+    factorsByAddress.merge(address, factor, (first, second) -> first * second);
+  }
+
   double getSlowdown(String address) {
-    return address.equals("s0:1") ? slowdown * firstServerSlowdown : slowdown;
+    return slowdown * factorsByAddress.getOrDefault(address, 1.0);
+  }
+
+  /**
+   * Charges both ends for a connection's first frame in a tick. Their threads share the loops'
+   * cores. The cost follows the time and not the load, so {@code slowdown} does not multiply it.
+   */
+  void chargePeerFrame(
+      ServerProcess source, ServerProcess destination, boolean isResponse, long nowMillis) {
+    Long tick = nowMillis / PEER_TICK_MILLIS;
+    Link link = new Link(source.getAddress(), destination.getAddress(), isResponse);
+    if (slowdown > 0 && !tick.equals(lastFlushTicks.put(link, tick))) {
+      source.drawLoop().chargeCpuTime(PEER_SYSTEM_CALL_MICROS / slowdown);
+      destination.drawLoop().chargeCpuTime(PEER_SYSTEM_CALL_MICROS / slowdown);
+    }
   }
 
   /** Returns the CPU time of all the work that {@code counters} have counted. */

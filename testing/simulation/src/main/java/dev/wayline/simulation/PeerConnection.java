@@ -62,6 +62,7 @@ final class PeerConnection implements PeerTransport {
       if (request.getForward().getCommand().hasRequest()) {
         network.countForward(request.getForward().getCommand());
       }
+      chargeFrame(source, address, /* isResponse= */ false);
       boolean isConnected = cluster.getProcess(address).isAlive();
       network.sendMessage(
           source, address, traffic, () -> serveRequest(isConnected), this::loseMessage);
@@ -94,7 +95,19 @@ final class PeerConnection implements PeerTransport {
             traceForward(loop, "response from", address, response);
             callback.onResponse(response);
           };
+      chargeFrame(address, source, /* isResponse= */ true);
       network.sendMessage(address, source, traffic, () -> finishCall(delivery), this::loseMessage);
+    }
+
+    private void chargeFrame(String sender, String receiver, boolean isResponse) {
+      CpuModel cpuModel = scheduler.getCpuModel();
+      if (cpuModel != null) {
+        cpuModel.chargePeerFrame(
+            cluster.getProcess(sender),
+            cluster.getProcess(receiver),
+            isResponse,
+            scheduler.getMillis());
+      }
     }
 
     /** The caller gets a connection reset, or nothing at all. */

@@ -56,7 +56,7 @@ final class ServerProcess {
     this.clockOriginMillis = random.nextLong(1L << 32);
     List<Node.LoopResources> resources = new ArrayList<>();
     CpuModel cpuModel = scheduler.getCpuModel();
-    int loopCount = cpuModel == null ? random.nextInt(2, 4) : cpuModel.coreCount() + 1;
+    int loopCount = cpuModel == null ? random.nextInt(2, 4) : cpuModel.getCoreCount() + 1;
     while (loops.size() < loopCount) {
       VirtualLoop loop = new VirtualLoop(scheduler, this, loops.size());
       loops.add(loop);

@@ -1,10 +1,13 @@
 package dev.wayline.simulation;
 
 import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.CompleteRequest;
+import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
@@ -23,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * The peak workload's job cycle on the virtual clock, with the real core on its default limits and
  * a {@link CpuModel}. It shows what the protocols and the distribution of work over loops cause,
- * but not compilation, garbage collection or a slow machine.
+ * but not compilation or garbage collection.
  */
 public final class JobCycleModel {
   static final String TASK_QUEUE = "tasks";
@@ -74,6 +77,13 @@ public final class JobCycleModel {
     if (options.rateFactor > 0) {
       client.scheduler.scheduleMillis(1000, this::enqueueBatch);
     }
+    if (options.slowdownSecond > 0) {
+      client.scheduler.scheduleMillis(
+          1000L * options.slowdownSecond,
+          () ->
+              requireNonNull(client.scheduler.getCpuModel())
+                  .slowDownServer("s0:1", options.firstServerSlowdown));
+    }
   }
 
   /** Starts servers with the limits of a real one. */
@@ -92,19 +102,28 @@ public final class JobCycleModel {
             NodeConfig.DEFAULT_ROOT_FLUSH_BYTES,
             NodeConfig.DEFAULT_CHUNK_BYTES,
             options.getLimits());
-    CpuModel cpuModel =
-        new CpuModel(options.coreCount, options.slowdown, options.firstServerSlowdown);
+    CpuModel cpuModel = new CpuModel(options.coreCount, options.slowdown);
+    List<String> addresses = scenario.getAddresses();
+    for (int index = 0; index < addresses.size(); index++) {
+      cpuModel.slowDownServer(
+          addresses.get(index), 1 + options.slowdownSpread * index / addresses.size());
+    }
+    if (options.slowdownSecond == 0) {
+      cpuModel.slowDownServer(addresses.getFirst(), options.firstServerSlowdown);
+    }
     Simulation simulation = new Simulation(new VirtualScheduler(random, null, cpuModel), scenario);
     simulation.cluster.getBucket().disableChecks();
     return simulation;
   }
 
-  /** Prints the figures of every 5 s. {@link ModelOptions} has the arguments. */
+  /** Prints the figures of each interval. {@link ModelOptions} has the arguments. */
   public static void main(String[] arguments) {
     ModelOptions options = ModelOptions.parseArguments(arguments);
     JobCycleModel model = new JobCycleModel(options);
-    for (int second = 0; second < options.durationSeconds; second += 5) {
-      System.out.println(Maps.transformValues(model.measureFigures(5), "%.5g"::formatted));
+    for (int second = 0; second < options.durationSeconds; second += options.intervalSeconds) {
+      System.out.println(
+          Maps.transformValues(model.measureFigures(options.intervalSeconds), "%.5g"::formatted)
+              + " weights=" + model.listWeights());
     }
     if (options.pipeline.usesGroup) {
       model.setRateFactor(0);
@@ -126,6 +145,18 @@ public final class JobCycleModel {
     figures.put("partitions", (double) queue.getPartitionCount());
     figures.put("backlog", (double) queue.getReadyCount());
     return figures;
+  }
+
+  List<Integer> listWeights() {
+    return simulation
+        .clients
+        .createCall(GetClusterStatusRequest.newBuilder())
+        .awaitSuccess()
+        .getGetClusterStatus()
+        .getServersList()
+        .stream()
+        .map(ServerStatus::getShareEighths)
+        .toList();
   }
 
   /** Changes a positive {@code --rate-factor} to another. */
@@ -186,7 +217,7 @@ public final class JobCycleModel {
 
   private Job drawJob() {
     int stateBytes =
-        random.drawBoolean(0.8) ? random.nextInt(200, 2000) : random.nextInt(2000, 20_000);
+        options.hasSmallCheckpoints ? random.nextInt(200, 600) : random.drawBoolean(0.8) ? random.nextInt(200, 2000) : random.nextInt(2000, 20_000);
     var completion = CompleteRequest.newBuilder().setState(ZEROS.substring(0, stateBytes));
     for (int count = random.nextInt(9); count > 0; count--) {
       completion.addFollowUpsBuilder().setQueue(drawQueue());

@@ -38,10 +38,16 @@ final class ModelClient {
     random = parent.random;
     figures = parent.figures;
     cluster = parent.cluster;
-    loopSource = () -> loop;
+    VirtualLoop substitute = parent.loopSource.get();
+    double shedThreshold = random.nextDouble();
+    loopSource =
+        () -> loop.getProcess().getNode().getShedFraction() > shedThreshold ? substitute : loop;
   }
 
-  /** Returns a client whose calls all reach one random loop, as those of one socket do. */
+  /**
+   * Returns a client whose calls all reach one random loop, as those of one socket do, or a second
+   * one while that server sheds it.
+   */
   ModelClient openConnection() {
     return new ModelClient(this, loopSource.get());
   }

@@ -27,6 +27,12 @@ final class ModelOptions {
   @Option(names = "--first-server-slowdown", description = "Multiplies one server's CPU costs.")
   double firstServerSlowdown = 1;
 
+  @Option(names = "--slowdown-second", description = "When the first server's slowdown begins.")
+  int slowdownSecond;
+
+  @Option(names = "--slowdown-spread", description = "Server i of n costs 1 + X * i / n times as much.")
+  double slowdownSpread;
+
   @Option(names = "--shards")
   int shardCount = 64;
 
@@ -58,6 +64,9 @@ final class ModelOptions {
       description = "Of each producer. The Java library of 0.4.0 has 64.")
   int minWindowSize = 1;
 
+  @Option(names = "--small", description = "The checkpoints of peak-small.json.")
+  boolean hasSmallCheckpoints;
+
   @Option(names = "--fan-out", description = "Each batch arrives as one completion's follow-ups.")
   boolean isFanOut;
 
@@ -68,6 +77,9 @@ final class ModelOptions {
 
   @Option(names = "--seconds")
   int durationSeconds = 30;
+
+  @Option(names = "--interval", description = "The seconds of each line of figures.")
+  int intervalSeconds = 5;
 
   @Option(names = "--seed")
   long seed = 1;

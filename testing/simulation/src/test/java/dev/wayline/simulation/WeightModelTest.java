@@ -27,7 +27,7 @@ final class WeightModelTest {
     List<Integer> firstWeights = new ArrayList<>();
     for (int second = 0; second < 30; second += 2) {
       model.measureFigures(2);
-      List<Integer> weights = listWeights(model);
+      List<Integer> weights = model.listWeights();
       assertThat(weights.subList(1, 4)).containsOnly(8);
       firstWeights.add(weights.getFirst());
     }
@@ -43,7 +43,7 @@ final class WeightModelTest {
         startModel("--servers 3 --rate 100 --slowdown 30 --rate-factor 2 --layout packed");
     for (int second = 0; second < 40; second += 2) {
       model.measureFigures(2);
-      assertThat(listWeights(model)).containsOnly(8);
+      assertThat(model.listWeights()).containsOnly(8);
     }
 
     assertThat(model.measureFigures(5).get("busiest_loop")).isGreaterThan(0.99);
@@ -59,20 +59,7 @@ final class WeightModelTest {
 
     assertThat(model.simulation.scheduler.runUntil(node::isReady, 20_000)).isTrue();
 
-    assertThat(listWeights(model)).containsExactly(8, 8, 8);
-  }
-
-  private static List<Integer> listWeights(JobCycleModel model) {
-    return model
-        .simulation
-        .clients
-        .createCall(GetClusterStatusRequest.newBuilder())
-        .awaitSuccess()
-        .getGetClusterStatus()
-        .getServersList()
-        .stream()
-        .map(ServerStatus::getShareEighths)
-        .toList();
+    assertThat(model.listWeights()).containsExactly(8, 8, 8);
   }
 
   private static JobCycleModel startModel(String arguments) {
