@@ -11,6 +11,7 @@ final class DutyCycles {
   private static final Duration TICK = Duration.ofMillis(5);
   private static final int FLAP_STOPPED_MILLIS = 1000;
   private static final int FLAP_PERIOD_MILLIS = 1330;
+  private static final int HALF_SPEED_SLICE_MILLIS = 10;
 
   /** The most unused quota that a process keeps, as under a container's CPU limit. */
   private static final int QUOTA_PERIOD_MILLIS = 100;
@@ -19,6 +20,10 @@ final class DutyCycles {
 
   static void flapProcess(ChildProcess process, Duration duration) {
     runCycles(process, duration, millis -> millis % FLAP_PERIOD_MILLIS < FLAP_STOPPED_MILLIS);
+  }
+
+  static void halveSpeed(ChildProcess process, Duration duration) {
+    runCycles(process, duration, millis -> millis / HALF_SPEED_SLICE_MILLIS % 2 == 0);
   }
 
   static void limitCpu(ChildProcess process, double coreCount, Duration duration) {

@@ -285,6 +285,11 @@ public final class LocalCluster implements AutoCloseable {
     DutyCycles.limitCpu(servers.get(index), coreCount, duration);
   }
 
+  /** Stops the server for 10 ms in every 20, and blocks for {@code duration}. */
+  public void halveServerSpeed(int index, Duration duration) {
+    DutyCycles.halveSpeed(servers.get(index), duration);
+  }
+
   /** Stops the server for 1 s in every 1.33 s, and blocks for {@code duration}. */
   public void flapServer(int index, Duration duration) {
     DutyCycles.flapProcess(servers.get(index), duration);

@@ -67,6 +67,7 @@ final class FaultInjector {
               () -> cluster.getStore().updateFaults(faults -> faults.withThrottle(0)));
       case SLOW_SERVER ->
           cluster.limitServerCpu(server, SLOW_CPU_FRACTION * computeUsedCores(server), duration);
+      case HALF_SPEED_SERVER -> cluster.halveServerSpeed(server, duration);
       case DELAY_SERVER ->
           applyFor(
               duration,

@@ -20,6 +20,7 @@ public record Fault(int atSecond, Kind kind, @OptionalField int durationSeconds)
     ADD_SERVER,
     ROLLING_RESTART,
     SLOW_SERVER,
+    HALF_SPEED_SERVER,
     DELAY_SERVER,
     FLAP_SERVER,
     KILL_ALL_SERVERS;
