@@ -80,6 +80,7 @@ final class MatchingStabilityTest {
     private final Simulation simulation;
     private final ModelClient client;
     private final List<Long> delays = new ArrayList<>();
+    private int enqueuedCount;
 
     Run(int seed) {
       simulation =
@@ -104,12 +105,12 @@ final class MatchingStabilityTest {
       client.scheduler.scheduleMillis(1000, () -> enqueueMessages(skew));
       client.scheduler.runForMillis(8_000);
       delays.clear();
+      enqueuedCount = 0;
 
       client.scheduler.runForMillis(8_000);
 
-      // Only about 32 large batches arrive, so their count varies more.
-      int minSecondCount = traffic == Traffic.LARGE_BATCHES ? 5 : 7;
-      assertThat(delays).hasSizeGreaterThan(minSecondCount * traffic.messagesPerSecond);
+      // Only about 32 large batches arrive, so the nominal rate is no bound.
+      assertThat(delays).hasSizeGreaterThan(enqueuedCount * 7 / 8);
       return Quantiles.percentiles().index(99).compute(delays);
     }
 
@@ -118,6 +119,7 @@ final class MatchingStabilityTest {
       client.scheduler.schedule(
           (long) (1e6 * traffic.enqueueSize / traffic.messagesPerSecond * random.nextExponential()),
           () -> enqueueMessages(skew));
+      enqueuedCount += traffic.enqueueSize;
       int halfCount = PARTITION_COUNT / 2;
       NewMessage message =
           NewMessage.newBuilder()
