@@ -5,6 +5,7 @@ import dev.wayline.core.proto.Transfer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class MatchingRules {
 
   /** A transfer of busy consumers takes the source's dequeues of this fraction of a second. */
   private static final int FORCED_DIVISOR = 16;
+
+  /** A tick has one transfer of busy consumers for this many partitions. */
+  private static final int PARTITIONS_PER_TRANSFER = 4;
 
   /** The load of a partition that is neither a source nor a target. */
   static final PartitionLoad UNMATCHED_LOAD =
@@ -110,8 +114,9 @@ public final class MatchingRules {
   }
 
   /**
-   * Sends a few busy consumers to the partition that needs the longest to deliver its backlog. The
-   * source is random among those far ahead of it, because a delivery's holder may never return.
+   * Sends a few busy consumers to the partitions that need the longest to deliver their backlogs.
+   * Each source is random among those far ahead of its target, because a delivery's holder may
+   * never return.
    *
    * @param lastDeliveryMillis when each partition last delivered; those without dequeues take turns
    */
@@ -119,35 +124,40 @@ public final class MatchingRules {
       List<PartitionLoad> loads, List<Long> lastDeliveryMillis, RandomGenerator random) {
     double[] drainSeconds =
         loads.stream().mapToDouble(MatchingRules::computeDrainSeconds).toArray();
-    int target =
+    List<Integer> targets =
         IntStream.range(0, loads.size())
             .filter(index -> drainSeconds[index] > DRAIN_TOLERANCE_SECONDS)
             .boxed()
-            .min(
+            .sorted(
                 Comparator.<Integer>comparingDouble(index -> -drainSeconds[index])
                     .thenComparing(lastDeliveryMillis::get))
-            .orElse(-1);
-    if (target < 0) {
-      return List.of();
+            .limit(Math.ceilDiv(loads.size(), PARTITIONS_PER_TRANSFER))
+            .toList();
+    BitSet pairedIndexes = new BitSet();
+    List<Move> moves = new ArrayList<>();
+    for (int target : targets) {
+      pairedIndexes.set(target);
+      double maxSourceSeconds = (drainSeconds[target] - DRAIN_TOLERANCE_SECONDS) / 2;
+      int[] sources =
+          IntStream.range(0, loads.size())
+              .filter(index -> !pairedIndexes.get(index) && drainSeconds[index] <= maxSourceSeconds)
+              .filter(index -> loads.get(index).getHasDeliveries())
+              .toArray();
+      if (sources.length == 0) {
+        break;
+      }
+      int source = sources[random.nextInt(sources.length)];
+      pairedIndexes.set(source);
+      moves.add(
+          new Move(
+              source,
+              Transfer.newBuilder()
+                  .setTargetPartition(target)
+                  .setConsumerCount(1 + loads.get(source).getDequeuesPerSecond() / FORCED_DIVISOR)
+                  .setIsForced(true)
+                  .build()));
     }
-    double maxSourceSeconds = (drainSeconds[target] - DRAIN_TOLERANCE_SECONDS) / 2;
-    int[] sources =
-        IntStream.range(0, loads.size())
-            .filter(index -> index != target && drainSeconds[index] <= maxSourceSeconds)
-            .filter(index -> loads.get(index).getHasDeliveries())
-            .toArray();
-    if (sources.length == 0) {
-      return List.of();
-    }
-    int source = sources[random.nextInt(sources.length)];
-    return List.of(
-        new Move(
-            source,
-            Transfer.newBuilder()
-                .setTargetPartition(target)
-                .setConsumerCount(1 + loads.get(source).getDequeuesPerSecond() / FORCED_DIVISOR)
-                .setIsForced(true)
-                .build()));
+    return moves;
   }
 
   /** Returns infinity for a partition that has unserved messages and no dequeues. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.core.proto.PartitionLoad;
 import dev.wayline.core.queue.scaling.MatchingRules.Move;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MatchingRulesTest {
@@ -107,6 +109,30 @@ class MatchingRulesTest {
                 MatchingRules.moveBusyConsumers(
                     List.of(oneSecond, fourSeconds), List.of(0L, 0L), random)))
         .containsExactly("11 from 0 to 1");
+  }
+
+  @Test
+  void transfersOfBusyConsumersGrowWithThePartitions() {
+    PartitionLoad.Builder busy =
+        PartitionLoad.newBuilder().setDequeuesPerSecond(160).setBatchSize(1).setHasDeliveries(true);
+    List<PartitionLoad> loads =
+        IntStream.range(0, 256)
+            .mapToObj(index -> busy.setUnservedCount(index < 128 ? 0 : 10 * index).build())
+            .toList();
+
+    List<MatchingRules.Move> moves =
+        MatchingRules.moveBusyConsumers(
+            loads, Collections.nCopies(256, 0L), new SplittableRandom(1));
+
+    assertThat(moves)
+        .extracting(move -> move.transfer().getTargetPartition())
+        .hasSize(64)
+        .doesNotHaveDuplicates()
+        .allMatch(index -> index >= 256 - 64);
+    assertThat(moves)
+        .extracting(MatchingRules.Move::sourceIndex)
+        .doesNotHaveDuplicates()
+        .allMatch(index -> index < 128);
   }
 
   @Test
