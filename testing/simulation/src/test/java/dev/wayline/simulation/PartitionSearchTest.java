@@ -81,6 +81,23 @@ final class PartitionSearchTest {
   }
 
   @Test
+  void emptyRepliesOfManyPartitionsTakeNoLongerThanThoseOf64() {
+    assertThat(measureEmptyDequeuesMillis(256)).isLessThan(measureEmptyDequeuesMillis(64) * 3 / 2);
+  }
+
+  private static long measureEmptyDequeuesMillis(int partitionCount) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.cluster.getBucket().disableChecks();
+    script.cluster.getStore().setProfile(Profile.INSTANT);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+    long startMillis = script.scheduler.getMillis();
+    for (int index = 0; index < 8; index++) {
+      assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(0))).isEmpty();
+    }
+    return script.scheduler.getMillis() - startMillis;
+  }
+
+  @Test
   void dequeueFindsAMessageInAPartitionThatWasJustAdded() {
     assertThat(countDeliveriesDuringGrowth(new ScriptedCluster(Layout.OBJECTS))).containsOnly(1);
   }

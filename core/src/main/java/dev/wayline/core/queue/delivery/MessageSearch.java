@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * serves, so it sees every message that was ready before them.
  */
 final class MessageSearch {
-  /** Limits the rounds of one queue to 500 commands a second. */
-  private static final int ROUND_MILLIS_PER_PARTITION = 2;
+  /** Limits the rounds of one queue to 500 commands a second, up to 64 partitions. */
+  private static final int PAUSE_MILLIS_PER_PARTITION = 2;
+
+  /** More partitions are on more loops, and a longer pause would only delay each empty reply. */
+  private static final int MAX_PAUSE_MILLIS = 128;
 
   private static final int TIMEOUT_MILLIS = 4000;
 
@@ -81,7 +84,9 @@ final class MessageSearch {
             emptyRoundStartMillis = startMillis;
           }
           partition.effects.scheduleTask(
-              (long) ROUND_MILLIS_PER_PARTITION * partition.getQueue().getPartitionIndexLimit(),
+              Math.min(
+                  MAX_PAUSE_MILLIS,
+                  PAUSE_MILLIS_PER_PARTITION * partition.getQueue().getPartitionIndexLimit()),
               this::startRound);
           callbacks.forEach(callback -> callback.accept(reply));
         };
