@@ -56,7 +56,7 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
         > 2 * getPeerMedian(HealthComparison::getDelayMillis) + LAG_MARGIN_MILLIS;
   }
 
-  /** Returns whether this server is saturated by a load that most peers carry without delay. */
+  /** Returns whether this server is saturated by a load that most peers carry far sooner. */
   boolean isSlowerThanPeers() {
     long delayMillis = getDelayMillis(own);
     // The load balancer leaves small differences, which must not protect an overloaded server.
@@ -65,13 +65,19 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
     long fasterCount =
         peers.stream()
             .map(Heartbeat::getHealth)
-            .filter(
-                peer -> getDelayMillis(peer) < Math.min(SATURATED_DELAY_MILLIS, delayMillis / 4))
+            .filter(peer -> getDelayMillis(peer) < delayMillis / 4)
             .filter(peer -> peer.getCommandsPerTick() >= commandCount)
             .count();
     return delayMillis >= SATURATED_DELAY_MILLIS
         && 2 * fasterCount > peers.size()
         && !hasMoreLoad();
+  }
+
+  /** Returns whether a saturated server does so little that no burst of load explains its delay. */
+  boolean isFarSlowerThanPeers() {
+    return getDelayMillis(own) >= OVERLOADED_DELAY_MILLIS
+        && 4 * estimateWeight() < 3 * FULL_WEIGHT
+        && !doPeersLag();
   }
 
   /** Returns the weight for which a saturated server's throughput suffices. */

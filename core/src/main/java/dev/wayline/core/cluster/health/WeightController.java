@@ -31,6 +31,11 @@ public final class WeightController {
   /** Outlasts a burst, and the moves of the previous decrease. */
   private static final int SLOWER_TICK_COUNT = 15;
 
+  /**
+   * A far slower server's tick counts as this many, because the cluster's clients collect on it.
+   */
+  private static final int FAR_SLOWER_STEP = 4;
+
   /** Outlasts the delay that the departure of this server's predecessor causes. */
   private static final int NEEDED_TICK_COUNT = 10;
 
@@ -186,11 +191,17 @@ public final class WeightController {
   private void adjustWeight(HealthComparison comparison, List<Heartbeat> owners) {
     String fault = comparison.findFault(weight);
     faultyTickCount = fault == null ? 0 : faultyTickCount + 1;
-    slowerTickCount = Math.max(0, slowerTickCount + (comparison.isSlowerThanPeers() ? 1 : -1));
-    boolean mayLower = tickCount > COLD_TICK_COUNT && hasFewMoves(owners);
-    if (fault != null && faultyTickCount >= FAULTY_TICK_COUNT && mayLower) {
+    boolean isWarm = tickCount > COLD_TICK_COUNT;
+    boolean mayGiveUp = isWarm && hasFewMoves(owners);
+    // After a decrease, the delay is still that of the backlog.
+    int slowerStep =
+        mayGiveUp && hasRisen && comparison.isFarSlowerThanPeers() ? FAR_SLOWER_STEP : 1;
+    slowerTickCount =
+        Math.max(0, slowerTickCount + (comparison.isSlowerThanPeers() ? slowerStep : -1));
+    if (fault != null && faultyTickCount >= FAULTY_TICK_COUNT && mayGiveUp) {
       lowerWeight(0, fault);
-    } else if (slowerTickCount >= SLOWER_TICK_COUNT && mayLower) {
+    } else if (slowerTickCount >= SLOWER_TICK_COUNT
+        && (mayGiveUp || (isWarm && weight > MIN_USEFUL_WEIGHT))) {
       int estimate = Math.max(comparison.estimateWeight(), MIN_USEFUL_WEIGHT);
       lowerWeight(Math.clamp(weight - 1, 0, estimate), comparison.describeDelay());
     } else if (fault != null) {

@@ -77,6 +77,32 @@ final class WeightControllerTest {
     assertThat(controller.getShedFraction()).isEqualTo(1 - expectedWeight / 8f);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "peers are idle,                 1000,   0, 0,  1, 4",
+    "peers are near saturation,      1000, 100, 0,  1, 4",
+    "two peers have no roots,        1000,   0, 2,  4, 4",
+    "they keep it from giving up,    1000,   0, 2, 30, 3",
+    "it may only have had a burst,   1800,   0, 0,  2, 8"
+  })
+  void slowerMachineOfALargeClusterLosesWeight(
+      String description,
+      int commandCount,
+      int peerAdmissionMillis,
+      int emptyPeerCount,
+      int secondCount,
+      int expectedWeight) {
+    joinIdleCluster();
+    Heartbeat peer = createPeer(createHealth(10, peerAdmissionMillis, 2000));
+    List<Heartbeat> peers = new ArrayList<>(Collections.nCopies(11 - emptyPeerCount, peer));
+    peers.addAll(
+        Collections.nCopies(emptyPeerCount, createPeer(IDLE).toBuilder().setWeight(0).build()));
+
+    runSeconds(secondCount, createHealth(20, 1000, commandCount), peers);
+
+    assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+  }
+
   @Test
   void weightReturnsOnlyWithoutDelayAndAfterTheBackoff() {
     joinIdleCluster();
