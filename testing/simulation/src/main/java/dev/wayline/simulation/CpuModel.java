@@ -1,5 +1,7 @@
 package dev.wayline.simulation;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import java.util.HashMap;
@@ -57,16 +59,16 @@ final class CpuModel {
 
   /**
    * Charges both ends for a connection's first frame in a tick. Their threads share the loops'
-   * cores. The cost follows the time and not the load, so {@code slowdown} does not multiply it.
+   * cores. A frame stands for {@code slowdown} frames, but a tick has at most one system call.
    */
   void chargePeerFrame(
       ServerProcess source, ServerProcess destination, boolean isResponse, long nowMillis) {
-    Long tick = nowMillis / PEER_TICK_MILLIS;
+    long tick = nowMillis / PEER_TICK_MILLIS;
     Link link = new Link(source.getAddress(), destination.getAddress(), isResponse);
-    if (slowdown > 0 && !tick.equals(lastFlushTicks.put(link, tick))) {
-      source.drawLoop().chargeCpuTime(PEER_SYSTEM_CALL_MICROS / slowdown);
-      destination.drawLoop().chargeCpuTime(PEER_SYSTEM_CALL_MICROS / slowdown);
-    }
+    long elapsedTickCount = tick - requireNonNullElse(lastFlushTicks.put(link, tick), 0L);
+    double micros = PEER_SYSTEM_CALL_MICROS * Math.min(1, elapsedTickCount / Math.max(1, slowdown));
+    source.drawLoop().chargeCpuTime(micros);
+    destination.drawLoop().chargeCpuTime(micros);
   }
 
   /** Returns the CPU time of all the work that {@code counters} have counted. */

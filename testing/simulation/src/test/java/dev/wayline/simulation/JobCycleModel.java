@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.CompleteRequest;
-import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulation.ModelConsumer.Job;
 import dev.wayline.simulator.model.Faults;
@@ -123,7 +123,8 @@ public final class JobCycleModel {
     for (int second = 0; second < options.durationSeconds; second += options.intervalSeconds) {
       System.out.println(
           Maps.transformValues(model.measureFigures(options.intervalSeconds), "%.5g"::formatted)
-              + " weights=" + model.listWeights());
+              + " weights="
+              + model.listWeights());
     }
     if (options.pipeline.usesGroup) {
       model.setRateFactor(0);
@@ -217,7 +218,9 @@ public final class JobCycleModel {
 
   private Job drawJob() {
     int stateBytes =
-        options.hasSmallCheckpoints ? random.nextInt(200, 600) : random.drawBoolean(0.8) ? random.nextInt(200, 2000) : random.nextInt(2000, 20_000);
+        options.hasSmallCheckpoints
+            ? random.nextInt(200, 600)
+            : random.drawBoolean(0.8) ? random.nextInt(200, 2000) : random.nextInt(2000, 20_000);
     var completion = CompleteRequest.newBuilder().setState(ZEROS.substring(0, stateBytes));
     for (int count = random.nextInt(9); count > 0; count--) {
       completion.addFollowUpsBuilder().setQueue(drawQueue());

@@ -30,7 +30,9 @@ final class ModelOptions {
   @Option(names = "--slowdown-second", description = "When the first server's slowdown begins.")
   int slowdownSecond;
 
-  @Option(names = "--slowdown-spread", description = "Server i of n costs 1 + X * i / n times as much.")
+  @Option(
+      names = "--slowdown-spread",
+      description = "Server i of n costs 1 + X * i / n times as much.")
   double slowdownSpread;
 
   @Option(names = "--shards")

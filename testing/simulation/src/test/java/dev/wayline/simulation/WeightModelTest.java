@@ -2,8 +2,6 @@ package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wayline.api.v1.GetClusterStatusRequest;
-import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.core.port.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
