@@ -50,13 +50,13 @@ final class CompletionWithPoll {
   private void beginOverlap() {
     dispatcher.overlappingPollCount++;
     overlapTimer =
-        dispatcher.loop.schedule(this::endPoll, MAX_OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
+        dispatcher.loop.schedule(this::suspendPoll, MAX_OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void endPoll() {
+  private void suspendPoll() {
     dispatcher.overlapResumeNanos =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(SUSPENSION_SECONDS);
-    poll.endWait();
+    poll.suspend();
   }
 
   private void endOverlap() {
@@ -64,6 +64,7 @@ final class CompletionWithPoll {
       overlapTimer.cancel(false);
       overlapTimer = null;
       dispatcher.overlappingPollCount--;
+      poll.resume();
     }
   }
 }

@@ -130,7 +130,7 @@ final class Dispatcher {
       return;
     }
     long nowNanos = System.nanoTime();
-    Connection connection = selectConnection(call, nowNanos);
+    Connection connection = call.isSuspended() ? null : selectConnection(call, nowNanos);
     if (connection != null && (!call.needsRequestId() || requestIds.prepareSample())) {
       call.assignRequestId();
       if (call.isRoutable()) {

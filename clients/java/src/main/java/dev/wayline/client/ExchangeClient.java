@@ -62,8 +62,8 @@ public final class ExchangeClient implements AutoCloseable {
 
   /**
    * Starts a task's {@code completion} and a long {@code poll} at its {@code idle_partition} in one
-   * batch, each as {@link #sendResumable} does, and returns the poll. The poll's wait ends if the
-   * completion takes over a second.
+   * batch, each as {@link #sendResumable} does, and returns the poll. If the completion takes over
+   * a second, the poll's wait ends, and any further attempt of it follows the completion.
    */
   public Call sendWithPoll(
       Request completion, Consumer<Reply> onCompleted, Request poll, Consumer<Reply> onPolled) {

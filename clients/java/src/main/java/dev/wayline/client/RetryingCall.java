@@ -79,6 +79,7 @@ final class RetryingCall implements Call {
   private boolean isResultLost;
   private boolean cancelled;
   private boolean hasWaitEnded;
+  private boolean isSuspended;
   private boolean followsFailover;
 
   RetryingCall(
@@ -147,6 +148,25 @@ final class RetryingCall implements Call {
             abandonCall("the call was cancelled");
           }
         });
+  }
+
+  /** Ends the wait of the open attempt, if any, and sends no further one until {@link #resume}. */
+  void suspend() {
+    isSuspended = true;
+    if (connection != null) {
+      connection.cancelWait(Objects.requireNonNull(attempt).request().getCallId());
+    }
+  }
+
+  void resume() {
+    if (isSuspended) {
+      isSuspended = false;
+      dispatcher.loop.execute(dispatcher::dispatchWaiting);
+    }
+  }
+
+  boolean isSuspended() {
+    return isSuspended;
   }
 
   private boolean haveRetriesEnded() {

@@ -246,6 +246,24 @@ final class WorkerTest extends ClientTestBase {
   }
 
   @Test
+  void pollThatFailsWhileItsCompletionIsStuckIsRetriedAfterTheCompletion() throws Exception {
+    server.answersCancelledDequeues = false;
+    List<FakeServer.OpenCall> calls = startCompletionWithPoll();
+    FakeServer.OpenCall poll = calls.get(1);
+    waitUntil(() -> server.cancelledCallIds.contains(poll.request().getCallId()));
+
+    poll.fail(FailureCode.UNAVAILABLE);
+    calls
+        .get(0)
+        .sendResponse(Response.newBuilder().setComplete(CompleteResponse.getDefaultInstance()));
+
+    FakeServer.OpenCall retry = server.takeCall();
+    server.answersCancelledDequeues = true;
+    assertThat(retry.request().getDequeue().getRequestId())
+        .isEqualTo(poll.request().getDequeue().getRequestId());
+  }
+
+  @Test
   void messageOfThePollIsRefundedIfItsCompletionIsRefused() throws Exception {
     List<FakeServer.OpenCall> calls = startCompletionWithPoll();
 
