@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -213,6 +214,51 @@ final class EmptyDequeueTest {
       script.cluster.restrictClientsTo(addresses.getFirst());
       assertThat(script.dequeueMessages(newDequeue(QUEUE).setWaitMs(waitMillis))).hasSize(1);
     }
+  }
+
+  /** The minority serves for the first seconds of a partition, and then refuses. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "4, 0", "1, 1000", "4, 1000", "1, 2000", "4, 2000", "1, 8000", "4, 8000"})
+  void isNeverEmptyOnAnyServerOfAPartitionedCluster(int partitionCount, int delayMillis) {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(partitionCount));
+    List<String> addresses = script.cluster.getScenario().getAddresses();
+    for (int round = 0; round < addresses.size(); round++) {
+      script.cluster.blockPeerLinks(delayMillis + 25_000);
+      script.scheduler.runForMillis(delayMillis);
+      for (String address : addresses) {
+        // Each server caches the empty partitions.
+        script.cluster.restrictClientsTo(address);
+        script.startUnrecorded(
+            Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(QUEUE)),
+            _ -> {});
+      }
+      script.scheduler.runForMillis(500);
+      var enqueue = EnqueueRequest.newBuilder().setQueue(QUEUE).setRequestId("enqueue-" + round);
+      enqueue.addMessages(script.createMessage(""));
+      var dequeue = newDequeue(QUEUE).setWaitMs(500).setRequestId("dequeue-" + round);
+
+      Reply enqueued = sendUntilAccepted(round, Request.newBuilder().setEnqueue(enqueue));
+      Reply dequeued =
+          sendUntilAccepted(enqueued.serverIndex + 1, Request.newBuilder().setDequeue(dequeue));
+
+      assertThat(dequeued.response.getDequeue().getMessagesList()).hasSize(1);
+      script.scheduler.runForMillis(40_000);
+    }
+  }
+
+  private record Reply(int serverIndex, Response response) {}
+
+  /** Sends {@code request} to each server in turn, from {@code firstIndex}. */
+  private Reply sendUntilAccepted(int firstIndex, Request.Builder request) {
+    List<String> addresses = script.cluster.getScenario().getAddresses();
+    for (int index = firstIndex; index < firstIndex + 20; index++) {
+      script.cluster.restrictClientsTo(addresses.get(index % addresses.size()));
+      Response response = script.sendUnrecorded(request);
+      if (!response.hasFailure()) {
+        return new Reply(index, response);
+      }
+    }
+    throw new AssertionError("no server accepted " + request.getOperationCase());
   }
 
   @Test
