@@ -57,6 +57,8 @@ The commit removes 1,049 lines of Java from `core` and adds 606. Seeds 1,000 to 
 ## What got worse
 
 - A holder that knows only the excluded side loses its lease.
-- Below feature level 4 both sides serve without any negotiation, because 0.4.0 overwrites `clocks`.
+- Below feature level 4 no list is stored, because 0.4.0 overwrites `clocks`. At first both sides served there. A server without any peer now stops when it reads a version whose cluster time is after its loss of the quorum.
+  With a peer it cannot tell whose version that is, and a server of 0.4.0 never stops.
 - A server without the quorum cannot tell lagging reads from a running writer. If the stopped servers' hosts are down, or its own address is new, it can refuse calls for the lag and 4 s more.
-- A new server whose reads find no `clocks` at all takes the bucket for empty, and serves. That fenced holders before too.
+- A new server whose reads find no `clocks` at all took the bucket for empty, and served. That fenced holders before too. Its failed creation of the object now excludes it.
+- If only the serving side's writes take 900 ms, a dead holder's key is free 7.8 to 9.2 s late, because the fast minority no longer ends the lease. Without a partition such writes give 5.7 to 7.8 s, so most of it is the expiry rule's.

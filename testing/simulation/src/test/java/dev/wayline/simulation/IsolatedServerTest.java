@@ -76,7 +76,35 @@ final class IsolatedServerTest {
 
     script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
 
+    assertThat(hasExpired).isFalse();
+  }
+
+  /** A server of 0.4.0 ignores the list. */
+  @Test
+  void holderKeepsItsLeaseWhileBothSidesServeAndOnlyItsServersWritesAreSlow() {
+    script.cluster.setEverySideServing(true);
+    acquireKeyAndIsolateServer();
+    delayWritesOfConnectedServers(900);
+
+    script.scheduler.runUntil(() -> hasExpired, PARTITION_MILLIS);
+
     KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+  }
+
+  @Test
+  void loneSurvivorBelowFeatureLevel4KeepsServingAndEndsLeases() {
+    script = new ScriptedCluster(script.cluster.getScenario().layout(), Cluster::useRelease04);
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey(KEY).setTtlMs(TTL_MILLIS))
+        .awaitSuccess();
+    addresses.stream().limit(2).forEach(address -> script.cluster.getProcess(address).killHost());
+    ServerProcess survivor = script.cluster.getProcess(addresses.getLast());
+
+    assertThat(script.scheduler.runUntil(() -> !survivor.getNode().isReady(), TTL_MILLIS))
+        .isFalse();
+    observeLease(addresses.getLast());
+    assertThat(script.measureMillisUntil(() -> hasExpired)).isLessThan(1_000);
   }
 
   @Test
@@ -214,7 +242,7 @@ final class IsolatedServerTest {
         266_000,
         () -> script.cluster.getStore().setFaults(RollbackRun.HEALTHY.withFixedReadLag(15_000)));
 
-    KnownIssue.expectFailure(() -> assertThat(hasExpired).isFalse());
+    assertThat(hasExpired).isFalse();
   }
 
   @Test

@@ -45,6 +45,7 @@ final class ClocksWriter {
   private final Runnable onResult;
   private long nextWriteMillis;
   private long previousWriteMillis;
+  private long quorumLossClusterMillis = Long.MAX_VALUE;
   private boolean isReading;
   private boolean isWriting;
   private boolean hasTimedOut;
@@ -67,6 +68,10 @@ final class ClocksWriter {
 
   /** One server writes for all, also while idle: a root that is not loaded can have a deadline. */
   void countTick(boolean isServing, boolean isWriter, List<String> ownerAddresses) {
+    quorumLossClusterMillis =
+        quorum.hasQuorum()
+            ? Long.MAX_VALUE
+            : Math.min(quorumLossClusterMillis, storage.clusterClock().getTimeMillis(loop));
     if (quorum.needsRead() && !isReading) {
       readList();
     }
@@ -78,9 +83,16 @@ final class ClocksWriter {
         loop.getMonotonicMillis() >= nextWriteMillis
             || (storesList()
                 && !list.getAddressesList().equals(quorum.getList().getAddressesList()));
-    if (quorum.hasQuorum()
-        ? isWriter && isDue && quorum.mayWrite(heartbeats.findConfirmedAddresses())
-        : quorum.mayTakeOver(isWriter)) {
+    boolean hasQuorum = quorum.hasQuorum();
+    if (hasQuorum
+        ? !quorum.mayWrite(heartbeats.findConfirmedAddresses())
+        : !quorum.mayTakeOver(isWriter)) {
+      return;
+    }
+    if (!storesList()) {
+      quorum.setLocalList(list);
+    }
+    if (!hasQuorum || (isWriter && isDue)) {
       writeObject(list);
     }
   }
@@ -128,7 +140,13 @@ final class ClocksWriter {
             Priority.RENEWAL,
             (result, _) -> {
               isReading = false;
+              long knownMillis = recorder.getSavedReading().clusterMillis();
               recorder.importRead(result, quorum::acceptRead);
+              if (!storesList()
+                  && recorder.getSavedReading().clusterMillis()
+                      > Math.max(knownMillis, quorumLossClusterMillis)) {
+                quorum.recordOtherWriter();
+              }
               onResult.run();
               return true;
             });

@@ -43,6 +43,10 @@ final class ServingQuorum {
   private String tag = "";
 
   private boolean isTagRefuted;
+
+  /** Another server has created the object, and no read or peer has shown it yet. */
+  private boolean isListHidden;
+
   private boolean isExcluded;
   private long tickCount;
   private long unchangedTickCount;
@@ -64,7 +68,7 @@ final class ServingQuorum {
   }
 
   boolean hasQuorum() {
-    return hasQuorum(list.getAddressesList(), connectedAddresses);
+    return !isListHidden && hasQuorum(list.getAddressesList(), connectedAddresses);
   }
 
   /** Returns whether another side serves, so that this server must own nothing. */
@@ -98,6 +102,8 @@ final class ServingQuorum {
     } else if (storeStatus == StoreStatus.RESPONDING) {
       unchangedTickCount++;
     }
+    // A connected writer would have sent its list by now.
+    isExcluded |= isListHidden && unchangedTickCount >= SETTLING_TICK_COUNT;
   }
 
   /**
@@ -157,6 +163,19 @@ final class ServingQuorum {
     isExcluded = !hasQuorum() && (isExcluded || (isOmitted && tickCount > SETTLING_TICK_COUNT));
   }
 
+  /** Below feature level 4 no list is stored or sent, so each server keeps its own. */
+  void setLocalList(ServingList localList) {
+    list = localList.toBuilder().clearSequence().build();
+  }
+
+  /**
+   * Takes a version without a list that was written after this server lost the quorum. With a
+   * connected peer, that may be the writer.
+   */
+  void recordOtherWriter() {
+    isExcluded |= !hasQuorum() && connectedAddresses.size() == 1;
+  }
+
   /** An older list can be the newest version: after damage, a deletion or a late write. */
   void acceptRead(ServingList readList, String readTag) {
     acceptVersion(readList, readTag);
@@ -171,6 +190,7 @@ final class ServingQuorum {
       return;
     }
     isTagRefuted = true;
+    isListHidden |= tag.isEmpty() && list.getSequence() == 0 && !isAmbiguous;
     if (!hasQuorum() && !isAmbiguous) {
       // If no other listed server accepts connections, this one has probably read a stale version.
       isExcluded |=
@@ -187,6 +207,7 @@ final class ServingQuorum {
   private void setTag(String newTag) {
     tag = newTag;
     isTagRefuted = false;
+    isListHidden = false;
     unchangedTickCount = 0;
   }
 }
