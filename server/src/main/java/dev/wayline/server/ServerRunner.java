@@ -1,6 +1,7 @@
 package dev.wayline.server;
 
 import com.google.common.base.Throwables;
+import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.LocalState;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
@@ -96,6 +97,11 @@ record ServerRunner(
             ? WarmUp.NONE
             : new WarmUpCluster(
                 config, nodeConfig.layout(), safe.hasMd5Tags(), hooks, warmUpTimeout);
+    if (Boolean.getBoolean("wayline.recordsCache")) {
+      // One cache serves both layouts and protocols, and the training run has only one of each.
+      Layout otherLayout = nodeConfig.layout() == Layout.PACKED ? Layout.OBJECTS : Layout.PACKED;
+      new WarmUpCluster(config, otherLayout, safe.hasMd5Tags(), hooks, warmUpTimeout).start();
+    }
     return serveUntilSignal(
         loops.createServer(nodeConfig, localState, warmUp, connectionPermits), nodeConfig);
   }

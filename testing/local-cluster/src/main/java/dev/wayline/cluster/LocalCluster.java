@@ -387,12 +387,19 @@ public final class LocalCluster implements AutoCloseable {
     isolatedServers.forEach(server -> storeControl.setCallerConnected(server.getName(), false));
   }
 
-  /** Kills every process, which loses nothing durable. */
-  @Override
-  public void close() {
+  /**
+   * Under {@code wayline record-cache}, stops server 0, which then writes its cache. Call this
+   * before that server is killed: the cache has only the profiles of the process that writes it.
+   */
+  public void saveServerCache() {
     if (RECORDED_CACHE != null && isServerRunning(0)) {
       stopServer(0);
     }
+  }
+
+  /** Kills every process, which loses nothing durable. */
+  @Override
+  public void close() {
     killServers();
     simulators.killProcesses();
     storeControl.close();
@@ -405,6 +412,7 @@ public final class LocalCluster implements AutoCloseable {
       jvmFlags.add("-XX:AOTCacheOutput=" + RECORDED_CACHE);
       // The cache has profiles only of methods that were compiled during the short run.
       jvmFlags.add("-XX:CompileThresholdScaling=0.3");
+      jvmFlags.add("-Dwayline.recordsCache=true");
     }
     if (options.instrumentsSockets) {
       Path file = logDirectory.resolve("server-" + index + "-" + UUID.randomUUID() + ".sockets");

@@ -194,6 +194,7 @@ public final class LocalTarget implements Target {
   /** The audit keeps the conditions that could change an answer, and drops those that cost time. */
   @Override
   public void restartForAudit() {
+    cluster.saveServerCache();
     restartServers(Profile.INSTANT, createLagFaults());
   }
 
