@@ -70,6 +70,8 @@ final class FeatureLevelTest {
   void activationWaitsForAnOldServerThatWasDroppedFromTheMemberList() throws Exception {
     cluster.getProcesses().getFirst().pauseForMillis(300_000);
     cluster.getProcesses().subList(1, 3).forEach(this::upgradeServer);
+    // A renewal through the paused server would outlast the delay under test.
+    cluster.restrictClientsTo(cluster.getProcesses().getLast().getAddress());
     while (renewAndReadLevels().getFirst() == 3) {
       assertThat(scheduler.getMillis()).isLessThan(250_000);
       scheduler.runForMillis(1_000);
