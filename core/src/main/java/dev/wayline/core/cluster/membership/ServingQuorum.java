@@ -186,11 +186,10 @@ final class ServingQuorum {
 
   /** With {@code isAmbiguous}, an earlier attempt of the same write may have won. */
   void recordConflict(String expectedTag, boolean isAmbiguous) {
-    if (!expectedTag.equals(tag)) {
-      return;
+    if (expectedTag.equals(tag)) {
+      isTagRefuted = true;
+      isListHidden |= tag.isEmpty() && list.getSequence() == 0 && !isAmbiguous;
     }
-    isTagRefuted = true;
-    isListHidden |= tag.isEmpty() && list.getSequence() == 0 && !isAmbiguous;
     if (!hasQuorum() && !isAmbiguous) {
       // If no other listed server accepts connections, this one has probably read a stale version.
       isExcluded |=
