@@ -190,7 +190,7 @@ With the log, a general overload left one loop's lag at 130 ms, just below the l
 
 - In one saturated run, about 40% of the replies came by CAS, so logs seem to close under overload. The model, at 60% of a loop's time, closed none.
 - `CommitLogTest.logStaysShortAndLeavesNothingOnceTheLoadEnds` fails in 3 of 4 other schedules. In one, two entries remained, probably in flight at the close, which leaves them to the sweep.
-- A long audit, the fleet's recovery time and its cost after these changes are not measured. A rolling upgrade from 0.4.0 passed, but its report does not show whether a log opened.
+- One audit of 100 s with 22 faults found no violation. A long one, the fleet's recovery time and its cost after these changes are not measured. A rolling upgrade from 0.4.0 passed, but its report does not show whether a log opened.
 - The exhaustive model has no hole.
 
 **The log alone does not let a bucket grow to 100 servers.** 64 shards still occupy at most 64 loops. A default of 256 or 512 becomes affordable in writes, but first a task queue must stop
