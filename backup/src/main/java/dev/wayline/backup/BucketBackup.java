@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.index.NameRows;
 import dev.wayline.core.migration.stored.OldFormats;
@@ -20,7 +21,9 @@ import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.proto.BackupManifest;
 import dev.wayline.core.proto.BackupPart;
 import dev.wayline.core.proto.ClockReadings;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.ShardState.Phase;
 import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.Row;
@@ -140,12 +143,14 @@ public final class BucketBackup {
     String catalogName = ObjectNames.getRootName(RootId.CATALOG);
     List<SavedPart> parts = Lists.newArrayList(savePart(List.of(catalogName)));
     Set<String> names = new TreeSet<>();
-    IntStream.range(0, format.getShardCount())
-        .forEach(index -> names.add(ObjectNames.getRootName(RootId.forShard(index))));
     if (OldFormats.hasKeyIndex(format)) {
       NameRows.listRoots(format).forEach(root -> names.add(ObjectNames.getRootName(root)));
     }
     StoredRoot catalog = StoredRoot.decodeRoot(roots.confirmRoot(catalogName), source);
+    Entry counts = catalog.findResident(CatalogMachine.SHARD_COUNTS_KEY);
+    IntStream.range(
+            0, counts == null ? format.getShardCount() : counts.getShardCounts().getIndexLimit())
+        .forEach(index -> names.add(ObjectNames.getRootName(RootId.forShard(index))));
     Iterable<Row> rows = () -> catalog.scanRows(catalog.version().getPaged());
     Parallel.mapAll(
             Iterables.filter(
@@ -171,7 +176,7 @@ public final class BucketBackup {
    */
   private List<String> findPartitionNames(QueueRoutes queue) {
     List<String> names = new ArrayList<>();
-    for (int index = 0; index < queue.getMaxCount() && !queue.isInShard(index); index++) {
+    for (int index = 0; index < queue.getBaseCount() && !queue.isInShard(index); index++) {
       String name = ObjectNames.getRootName(queue.getRoot(index));
       names.add(name);
       if (index >= queue.entry().getPartitionIndexLimit()
@@ -278,8 +283,25 @@ public final class BucketBackup {
 
   private BackupPart.Root copyRoot(String name) {
     BackupPart.Root root = roots.confirmRoot(name);
-    transfer.visitRoot(root, transfer::copyReferences);
+    transfer.visitRoot(
+        root,
+        stored -> {
+          checkNoKeyInTransit(stored);
+          transfer.copyReferences(stored);
+        });
     return root;
+  }
+
+  /** Which chunks such keys need depends on another root. */
+  private static void checkNoKeyInTransit(StoredRoot root) {
+    Entry state = root.findShardState();
+    Phase phase = state == null ? Phase.IDLE : state.getShardState().getPhase();
+    if (phase == Phase.FROZEN || phase == Phase.OPENING) {
+      throw new BackupException(
+          "The servers stopped while "
+              + root.id()
+              + " handed keys over for a new shard count. Run a server for a minute, stop it, and repeat this command");
+    }
   }
 
   private void checkUnchanged(SavedPart part) {

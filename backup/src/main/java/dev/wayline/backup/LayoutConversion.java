@@ -31,9 +31,11 @@ import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Inbox;
 import dev.wayline.core.queue.relay.OutgoingRows;
+import dev.wayline.core.resharding.ShardRows;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
@@ -46,6 +48,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves each row of a backup to its root in another layout. Rows mean the same in every root,
@@ -120,16 +123,24 @@ final class LayoutConversion {
   /** Thread-safe. */
   void convertRoot(StoredRoot root) {
     horizon.addRoot(root.version());
+    Entry shardState = root.findShardState();
     List<Row> residentRows =
         root.isFormat1()
             ? readFormat1Key(root)
-            : Lists.newArrayList(root.scanRows(root.version().getResident()));
+            : Lists.newArrayList(scanOwnRows(root, root.version().getResident(), shardState));
     ListMultimap<Digest, Row> resultsByKey =
         Multimaps.index(
             Iterables.filter(residentRows, row -> row.getEntry().hasTaskResult()),
             row -> row.getKey().getDigest());
     convertRows(root, residentRows.iterator(), true, resultsByKey);
-    convertRows(root, root.scanRows(root.version().getPaged()), false, resultsByKey);
+    convertRows(
+        root, scanOwnRows(root, root.version().getPaged(), shardState), false, resultsByKey);
+  }
+
+  private static Iterator<Row> scanOwnRows(
+      StoredRoot root, StoredTree tree, @Nullable Entry shardState) {
+    return Iterators.filter(
+        root.scanRows(tree), row -> !ShardRows.isCopy(root.id(), shardState, row.getKey()));
   }
 
   /** Runs after every root has been converted, and returns their highest request horizon. */
@@ -188,6 +199,8 @@ final class LayoutConversion {
             // The names are rebuilt, and the new generation's numbers are above every floor.
             case KEY_NAME, KEY_SCAN, NAME_LOG, NAME_SOURCES, KEY_FLOOR -> false;
             case KEY_POLICIES, RETENTION_CLOCK -> false;
+            // The new bucket has its format's count, and no backup has keys in transit.
+            case SHARD_COUNTS, SHARD_STATE, MOVING_ROW -> false;
             case PARTITION, DELIVERY, BLOCKED_KEY, SUBQUEUE -> true;
             case KEY_LOCK, UNIQUE_ID, GROUP_MEMBER, MEMBER_COUNTS -> true;
             case GROUP, ENDED_GROUP, ENDED_GROUP_NAME -> true;
@@ -253,7 +266,7 @@ final class LayoutConversion {
           .getKeyBuilder()
           .setLease(task == null ? lease.clearTask().clearClaim() : lease.setTask(task));
     }
-    rows.forEach(version -> copyBlob(root.id(), id, version.getEntry().getKey()));
+    rows.forEach(version -> copyBlob(root.getChunkRoot(), id, version.getEntry().getKey()));
     if (format.getHasCompleteKeyIndex()) {
       Row name = new Row(NameRows.toRowKey(key.getNameBytes()), Entry.getDefaultInstance());
       addRow(id.isSingleKey() ? NameRows.selectIndexRoot(id.low()) : id, name, false, root);
@@ -388,14 +401,21 @@ final class LayoutConversion {
         RootId destination =
             RootId.forPartition(
                 sourceFormat,
-                routes.source().getPartition(outgoing.getPartition(), outgoing.getInShard()));
+                routes
+                    .source()
+                    .getPartition(
+                        outgoing.getPartition(), outgoing.getInShard(), outgoing.getShardTier()));
         RootId source = outbox.root.id();
         RowKey markKey = Inbox.toMarkKey(source.toRef(), outgoing.getChannel());
         if (row.getKey().getLastLong()
             > acceptedNumbers.getOrDefault(new Mark(destination, markKey), 0L)) {
           Entry.Builder entry =
               inlinePayloads(outbox.root, List.of(row)).getFirst().getEntry().toBuilder();
-          entry.getOutgoingBuilder().setPartition(0).setInShard(routes.target().isInShard(0));
+          entry
+              .getOutgoingBuilder()
+              .setPartition(0)
+              .clearShardTier()
+              .setInShard(routes.target().isInShard(0));
           if (entry.getPayload().hasObject()) {
             entry.getOutgoingBuilder().setChannel(LOST_CHANNEL);
           }

@@ -87,7 +87,8 @@ final class LostData {
     KeyState key = entry.getKey();
     Blob blob = key.getValue().getBlob();
     return IntStream.range(0, blob.getChunkCrc32CCount())
-        .mapToObj(index -> ObjectNames.getChunkName(root.id(), key.getName(), blob, index))
+        .mapToObj(
+            index -> ObjectNames.getChunkName(root.getChunkRoot(), key.getName(), blob, index))
         .anyMatch(lostNames::contains);
   }
 

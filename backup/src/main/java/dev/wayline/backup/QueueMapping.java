@@ -46,7 +46,7 @@ final class QueueMapping {
         source.toBuilder()
             .setRootPartitionCount(
                 fitsObjects ? 0 : Math.max(0, source.getPartitionIndexLimit() - shardCount));
-    int maxCount = QueueRoutes.of(targetFormat, target.build()).getMaxCount();
+    int maxCount = QueueRoutes.of(targetFormat, target.build()).getBaseCount();
     target
         .setPartitionCount(Math.min(maxCount, source.getPartitionCount()))
         .setInitialPartitionCount(Math.min(maxCount, source.getInitialPartitionCount()));

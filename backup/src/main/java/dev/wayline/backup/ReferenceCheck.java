@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,20 +36,21 @@ public final class ReferenceCheck {
           .toList();
 
   private final BlockingStore store;
-  private final int shardCount;
   private final CatalogRepair catalogRepair;
+  private final ShardRepair shardRepair;
   private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
   private final Set<String> truncatedRootNames = new ConcurrentSkipListSet<>();
   private final Set<String> skippedNames = new ConcurrentSkipListSet<>();
 
   public ReferenceCheck(FutureStore store, Format format) {
     this.store = new BlockingStore(store);
-    this.shardCount = format.getShardCount();
     this.catalogRepair = new CatalogRepair(this.store, format);
+    this.shardRepair = new ShardRepair(this.store, format);
   }
 
   /**
-   * Changes only the catalog (see {@link CatalogRepair}), and the shards that name a commit log.
+   * Changes only the shards that name a commit log, and what {@link CatalogRepair} and {@link
+   * ShardRepair} do.
    *
    * @throws BackupException with the names of the roots that have lost segments or request records
    */
@@ -66,12 +66,17 @@ public final class ReferenceCheck {
   public boolean tryCheckRoots() {
     try {
       if (!store.canListObjects(ROOT_PREFIXES.getFirst())) {
-        // A hole in a log would raise the alarm again.
-        IntStream.range(0, shardCount)
-            .forEach(index -> checkRoot(ObjectNames.getRootName(RootId.forShard(index))));
+        checkShards();
         return false;
       }
-      awaitListings();
+      try {
+        awaitListings();
+      } catch (BackupException e) {
+        if (!e.isStoreFailure) {
+          checkShards();
+        }
+        throw e;
+      }
       checkListedRoots();
     } catch (BackupException e) {
       throwIfRootsAreUnusable();
@@ -91,6 +96,17 @@ public final class ReferenceCheck {
     return List.copyOf(truncatedRootNames);
   }
 
+  /** Needs no listing. A hole in a log would raise the alarm again, and a key needs one shard. */
+  private void checkShards() {
+    if (shardRepair.computeIndexLimit() > 0) {
+      checkRoot(CatalogRepair.CATALOG_NAME);
+      for (int index = 0; index < shardRepair.computeIndexLimit(); index++) {
+        checkRoot(ObjectNames.getRootName(RootId.forShard(index)));
+      }
+      shardRepair.repairShards();
+    }
+  }
+
   private void awaitListings() {
     String markerName = "marker-" + UUID.randomUUID();
     Parallel.runAll(
@@ -108,6 +124,7 @@ public final class ReferenceCheck {
     if (unusableRootNames.isEmpty()) {
       try {
         catalogRepair.repairCatalog();
+        shardRepair.repairShards();
       } catch (BackupException e) {
         handleFailure(CatalogRepair.CATALOG_NAME, e);
       }
@@ -156,6 +173,7 @@ public final class ReferenceCheck {
                         entry -> {
                           if (!root.isFormat1()) {
                             catalogRepair.recordEntry(root.id(), entry);
+                            shardRepair.recordEntry(root.id(), entry);
                           }
                         })
                     .keySet());

@@ -2,6 +2,7 @@ package dev.wayline.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.migration.stored.Format1Roots;
 import dev.wayline.core.node.ObjectInspector;
@@ -19,7 +20,9 @@ import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.SegmentRef;
 import dev.wayline.core.proto.StoredTree;
+import dev.wayline.core.resharding.ShardRows;
 import dev.wayline.core.table.Row;
+import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.StoredRows;
 import dev.wayline.core.table.TreeIterator;
 import java.util.ArrayList;
@@ -34,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a root, and the store that has the objects that it references. */
 record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
@@ -73,6 +77,22 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
         tree,
         (object, range, decoder) ->
             store.readObject(ObjectNames.getDataName(id, object), range, decoder));
+  }
+
+  @Nullable Entry findResident(RowKey key) {
+    return Iterators.tryFind(scanRows(version.getResident()), row -> row.getKey().equals(key))
+        .transform(Row::getEntry)
+        .orNull();
+  }
+
+  /** Returns the entry that describes the root's keys, if it is a shard that has moved any. */
+  @Nullable Entry findShardState() {
+    return version.getShardCount() == 0 ? null : findResident(ShardRows.STATE_KEY);
+  }
+
+  /** Returns the root in the names of this root's chunks. */
+  RootId getChunkRoot() {
+    return id.getBaseRoot(version.getShardCount());
   }
 
   /** Returns the entries of a root of format 1, which its server also kept in memory. */
@@ -142,7 +162,8 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
           int chunkCount = key.getValue().getBlob().getChunkCrc32CCount();
           for (int index = 0; index < chunkCount; index++) {
             sizesByName.put(
-                ObjectNames.getChunkName(id, key.getName(), key.getValue().getBlob(), index),
+                ObjectNames.getChunkName(
+                    getChunkRoot(), key.getName(), key.getValue().getBlob(), index),
                 key.getValue().getSize() / chunkCount);
           }
         });
@@ -171,12 +192,20 @@ record StoredRoot(RootId id, RootVersion version, BlockingStore store) {
     }
   }
 
+  /** Of a key that another shard owns, the visitor gets only the payload. */
   private void visitEntries(Consumer<Entry> visitor) {
     if (isFormat1()) {
       readFormat1Entries().forEach(visitor);
     }
+    Entry shardState = findShardState();
     for (StoredTree tree : List.of(version.getResident(), version.getPaged())) {
-      scanRows(tree).forEachRemaining(row -> visitor.accept(row.getEntry()));
+      scanRows(tree)
+          .forEachRemaining(
+              row ->
+                  visitor.accept(
+                      ShardRows.isCopy(id, shardState, row.getKey())
+                          ? row.getEntry().toBuilder().clearKey().build()
+                          : row.getEntry()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
@@ -30,22 +31,18 @@ final class ForeignRoots {
     if (store.get(ObjectNames.FORMAT, null).join() instanceof Found) {
       return Optional.empty();
     }
-    return findShardOfOtherCount(store, shardCount)
-        .or(() -> findListedRoot(store, isPacked, shardCount));
-  }
-
-  /** A higher count would move most keys to shards that do not exist. */
-  private static Optional<String> findShardOfOtherCount(FutureStore store, int shardCount) {
+    // A higher count would move most keys to shards that do not exist.
     for (int index = 0; index < Math.clamp(shardCount, 1, MAX_READ_COUNT); index++) {
       String name = ObjectNames.getRootName(RootId.forShard(index));
       int storedCount = readShardCount(store, name);
       if (storedCount > 0) {
         return storedCount == shardCount
-            ? Optional.empty()
+            // The bucket may have grown from that count.
+            ? findListedRoot(store, isPacked, ShardMap.MAX_SHARD_COUNT)
             : Optional.of("%s, one of %d shards".formatted(name, storedCount));
       }
     }
-    return Optional.empty();
+    return findListedRoot(store, isPacked, shardCount);
   }
 
   /** Returns 0 for a root that is missing, damaged, or from before feature level 4. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.wayline.core.node.BucketFormat;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.NodeConfig;
@@ -18,7 +19,6 @@ import picocli.CommandLine.Option;
 
 /** The flags that describe a bucket's format. One that is given must match an existing bucket. */
 final class FormatOptions {
-  private static final int MAX_SHARD_COUNT = 4096;
 
   @Option(
       names = "--layout",
@@ -30,7 +30,7 @@ final class FormatOptions {
       names = "--shards",
       paramLabel = "COUNT",
       description =
-          "The shard count that a packed bucket must have. Default for a new bucket: "
+          "The lowest shard count of a packed bucket, which grows by itself. Default for a new bucket: "
               + NodeConfig.DEFAULT_SHARD_COUNT
               + ".")
   private @Nullable Integer shardCount;
@@ -38,9 +38,9 @@ final class FormatOptions {
   /** Throws {@link IllegalArgumentException} if a flag is invalid. */
   void validateFlags() {
     checkArgument(
-        shardCount == null || (shardCount > 0 && shardCount <= MAX_SHARD_COUNT),
+        shardCount == null || (shardCount > 0 && shardCount <= ShardMap.MAX_SHARD_COUNT),
         "--shards must be 1 to %s, not %s.",
-        MAX_SHARD_COUNT,
+        ShardMap.MAX_SHARD_COUNT,
         shardCount);
   }
 
@@ -121,7 +121,7 @@ final class FormatOptions {
     }
     if (shardCount != null && format.getShardCount() != 0 && format.getShardCount() != shardCount) {
       throw new UnusableBucketException(
-          "The bucket has %d shards, but --shards is %d; a bucket's shard count cannot change"
+          "The bucket has %d shards at the least, but --shards is %d; only a restore changes that"
               .formatted(format.getShardCount(), shardCount));
     }
     return format;

@@ -1,5 +1,6 @@
 package dev.wayline.client;
 
+import dev.wayline.api.GrownCounts;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
@@ -128,7 +129,11 @@ final class OwnerLocator {
       return null;
     }
     if (table.getPacked()) {
-      return request.getPartitionCount() == table.getSlotOwnersCount() ? hashName(key) : null;
+      int slotCount = table.getSlotOwnersCount();
+      return request.getPartitionCount() == slotCount
+              || GrownCounts.decodeCount(request.getPartitionCount()) == slotCount
+          ? hashName(key)
+          : null;
     }
     return findPartitionPosition(
         request.getQueue(), selectPartition(digestName(key), request.getPartitionCount()));

@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.ShardCounts;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * of their own, so no listing visits them.
  */
 public final class CatalogMachine implements StateMachine {
+  public static final RowKey SHARD_COUNTS_KEY = RowKind.SHARD_COUNTS.toKey();
+
   private static final int PAGE_SIZE = 1000;
   private static final ImmutableList<RowKind> ROW_KINDS =
       ImmutableList.of(RowKind.QUEUE, RowKind.DELETED_QUEUE, RowKind.ROOT_QUEUE);
@@ -82,6 +86,7 @@ public final class CatalogMachine implements StateMachine {
     switch (command.getOperationCase()) {
       case LIST_QUEUES -> listQueues(call, RowKind.QUEUE, command.getListQueues());
       case LIST_ROOT_QUEUES -> listQueues(call, RowKind.ROOT_QUEUE, command.getListRootQueues());
+      case UPDATE_SHARD_COUNTS -> updateShardCounts(call, command.getUpdateShardCounts());
       default ->
           readQueue(
               call,
@@ -92,6 +97,29 @@ public final class CatalogMachine implements StateMachine {
                   runRules(queue, call);
                 }
               });
+    }
+  }
+
+  private void updateShardCounts(Call call, ShardCounts next) {
+    Entry stored = root.getTable().getResident(SHARD_COUNTS_KEY);
+    if (next.getVersion() == (stored == null ? 0 : stored.getShardCounts().getVersion()) + 1) {
+      root.getTable()
+          .putResident(SHARD_COUNTS_KEY, Entry.newBuilder().setShardCounts(next).build());
+    }
+    confirmReply(call, Reply.newBuilder());
+  }
+
+  private void confirmReply(Call call, Reply.Builder reply) {
+    addShardCounts(reply);
+    root.confirmReply(call, reply.build());
+  }
+
+  /** Each reply brings its receiver's {@link ShardMap} up to date, here and on other servers. */
+  private void addShardCounts(Reply.Builder reply) {
+    Entry stored = root.getTable().getResident(SHARD_COUNTS_KEY);
+    if (stored != null) {
+      reply.setShardCounts(stored.getShardCounts());
+      root.afterCommit(() -> sender.getShardMap().updateCounts(stored.getShardCounts()));
     }
   }
 
@@ -173,7 +201,11 @@ public final class CatalogMachine implements StateMachine {
         isNew && !isRefused
             ? raiseAboveFloor(
                 CatalogRules.applyCommand(
-                    queue, command, QueueRoutes.of(root.getFormat(), queue).getMaxCount()))
+                    queue,
+                    command,
+                    Math.max(
+                        queue.getPartitionCount(),
+                        QueueRoutes.of(root.getFormat(), queue).getBaseCount())))
             : queue;
     Outcome result =
         isRefused || next.getVersion() == 0 || (command.hasSetPauseReason() && next.getDeleted())
@@ -208,6 +240,7 @@ public final class CatalogMachine implements StateMachine {
           Failures.create(
               FailureCode.NOT_FOUND, "The " + call.describeSubject() + " does not exist"));
     }
+    addShardCounts(reply);
     root.confirmReply(
         call,
         () ->
@@ -242,14 +275,14 @@ public final class CatalogMachine implements StateMachine {
               for (Row row : page.rows()) {
                 QueueEntry queue = row.getEntry().getQueue();
                 if (reply.getQueuesCount() == PAGE_SIZE) {
-                  root.confirmReply(call, reply.setNextPageToken(queue.getName()).build());
+                  confirmReply(call, reply.setNextPageToken(queue.getName()));
                   return;
                 }
                 reply.addQueues(queue);
               }
               RowKey next = page.next();
               if (next == null) {
-                root.confirmReply(call, reply.build());
+                confirmReply(call, reply);
               } else if (call.isLive()) {
                 root.getScope().executeTask(() -> scanQueues(call, next, end, reply));
               }

@@ -1,7 +1,6 @@
 package dev.wayline.core.frontend;
 
 import dev.wayline.core.objectstore.Deleter;
-import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
@@ -14,13 +13,13 @@ final class BlobPin implements Cancellable {
 
   private final Storage storage;
   private final CommandSender sender;
-  private final RootId root;
+  private final String key;
   private Cancellable timer = Cancellable.NONE;
 
-  BlobPin(Storage storage, CommandSender sender, RootId root) {
+  BlobPin(Storage storage, CommandSender sender, String key) {
     this.storage = storage;
     this.sender = sender;
-    this.root = root;
+    this.key = key;
   }
 
   void pinBlob(long nonce) {
@@ -34,6 +33,6 @@ final class BlobPin implements Cancellable {
 
   private void renewPin(long nonce) {
     timer = storage.loop().schedule(Deleter.HOLD_MILLIS / 4, () -> renewPin(nonce));
-    sender.sendCommand(root, Command.newBuilder().setPinBlob(nonce), _ -> {});
+    sender.sendCommand(sender.getKeyRoot(key), Command.newBuilder().setPinBlob(nonce), _ -> {});
   }
 }

@@ -87,7 +87,7 @@ final class CompleteOperation {
             ? new NextDequeue(clientRequest, queue, receipt, request.getNext(), /* waitMillis= */ 0)
             : null;
     Command.Builder command = Command.newBuilder().setKey(receipt.getKey());
-    RootId root = RootId.forKey(queue.format(), receipt.getKey());
+    RootId root = clientRequest.getSender().getKeyRoot(receipt.getKey());
     Runnable send =
         () ->
             followUps.encodeFollowUps(

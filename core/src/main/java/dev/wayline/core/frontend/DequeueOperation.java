@@ -6,6 +6,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.proto.Command;
+import java.util.function.IntConsumer;
 
 /** The public operation that delivers messages. */
 final class DequeueOperation {
@@ -26,28 +27,28 @@ final class DequeueOperation {
         clientRequest.identifyQueueRequest(
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     clientRequest.setWait(request.getWaitMs());
-    int selector = request.hasPartition() ? request.getPartition() : requestHash;
-    Command.Builder command =
-        Command.newBuilder()
-            .setDequeue(
-                Validation.checkDequeue(
-                        request.getMaxMessages(), request.getVisibilityMs(), request.getOwner())
-                    .setSelector(selector)
-                    .setFollowsRedirects(!request.hasPartition()));
-
+    Command.Dequeue.Builder dequeue =
+        Validation.checkDequeue(
+                request.getMaxMessages(), request.getVisibilityMs(), request.getOwner())
+            .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
+            .setFollowsRedirects(!request.hasPartition());
     caller.openQueue(
         clientRequest,
         request.getQueue(),
         queue -> {
-          int index =
-              request.hasPartition()
-                  ? queue.selectIndex(queue.getMaxCount(), selector, "")
-                  : queue.selectInitialPartition(requestHash);
-          windows.submitDequeue(
-              clientRequest,
-              queue,
-              index,
-              createPoll(clientRequest, queue, index, command, requestHash));
+          Command.Builder command = Command.newBuilder().setDequeue(dequeue);
+          IntConsumer submitPoll =
+              index ->
+                  windows.submitDequeue(
+                      clientRequest,
+                      queue,
+                      index,
+                      createPoll(clientRequest, queue, index, command, requestHash));
+          if (request.hasPartition()) {
+            caller.findNamedIndex(clientRequest, queue, request.getPartition(), submitPoll);
+          } else {
+            submitPoll.accept(queue.selectInitialPartition(requestHash));
+          }
         });
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.common.primitives.UnsignedInts;
 import dev.wayline.api.Failures;
+import dev.wayline.api.GrownCounts;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.Failure;
@@ -42,7 +43,15 @@ final class EnqueueOperation {
             request.getQueue(), request.getRequestId(), request.getFirstAttempt());
     Validation.checkMessages("messages", request.getMessagesList());
     EnqueueCall call = new EnqueueCall(clientRequest, request, requestHash);
-    caller.openQueue(clientRequest, request.getQueue(), call::routeRequest);
+    caller.openQueue(
+        clientRequest,
+        request.getQueue(),
+        queue ->
+            caller.findIndexLimit(
+                clientRequest,
+                queue,
+                GrownCounts.decodeCount(request.getPartitionCount()),
+                _ -> call.routeRequest(queue)));
   }
 
   /** The steps of one attempt. */
@@ -59,6 +68,7 @@ final class EnqueueOperation {
       this.requestHash = requestHash;
       groups = Validation.checkGroups(request.getMessagesList()).elementSet();
       List<Command.UniqueId> uniqueIds = Validation.checkUniqueIds(request.getMessagesList());
+      int grownCount = GrownCounts.decodeCount(request.getPartitionCount());
       boolean isPinned = request.hasPartition() || !uniqueIds.isEmpty();
       enqueue =
           Command.Enqueue.newBuilder()
@@ -66,7 +76,7 @@ final class EnqueueOperation {
               .setSelector(request.hasPartition() ? request.getPartition() : requestHash)
               .addAllUniqueIds(uniqueIds)
               .setIsUnpinned(!isPinned)
-              .setStatedPartitionCount(request.getPartitionCount())
+              .setStatedPartitionCount(grownCount > 0 ? grownCount : request.getPartitionCount())
               .setCommonKey(
                   isPinned ? "" : EnqueuedBatches.findCommonKey(request.getMessagesList()))
               .build();
@@ -78,8 +88,11 @@ final class EnqueueOperation {
         return;
       }
       if (request.hasPartition()) {
-        int index = queue.selectIndex(queue.getMaxCount(), request.getPartition(), "");
-        sendEnqueue(queue, index, this::sendResponse);
+        caller.findNamedIndex(
+            clientRequest,
+            queue,
+            request.getPartition(),
+            index -> sendEnqueue(queue, index, this::sendResponse));
         return;
       }
       if (getRoutingCount(queue) >= Math.max(2, queue.entry().getPartitionCount())) {
@@ -130,25 +143,25 @@ final class EnqueueOperation {
               + "\" has too many open enqueues with partition_count "
               + request.getPartitionCount()
               + "; retry";
+      QueueRoutes queue = directory.getRoutes(request.getQueue());
       Failure.Builder failure =
           Failures.create(FailureCode.OVERLOADED, message).toBuilder()
-              .setPartitionCount(getPartitionCount());
-      int statedCount = request.getPartitionCount();
+              .setPartitionCount(queue.getPublicCount());
+      int statedCount = enqueue.getStatedPartitionCount();
       retryDelayMillis.ifPresent(failure::setRetryAfterMs);
-      if (statedCount != 0 && getPartitionCount() > statedCount) {
+      if (statedCount != 0 && queue.entry().getPartitionCount() > statedCount) {
         failure.setRetryAfterMs(REROUTE_DELAY_MILLIS);
       }
       clientRequest.sendFailure(failure.build());
     }
 
-    private int getPartitionCount() {
-      return directory.getRoutes(request.getQueue()).entry().getPartitionCount();
-    }
-
     /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
     private int getRoutingCount(QueueRoutes queue) {
       if (request.getPartitionCount() != 0) {
-        return UnsignedInts.min(request.getPartitionCount(), queue.getMaxCount());
+        int grownCount = GrownCounts.decodeCount(request.getPartitionCount());
+        return grownCount > 0 && grownCount <= PartitionCaller.getIndexLimit(clientRequest, queue)
+            ? grownCount
+            : UnsignedInts.min(request.getPartitionCount(), queue.getBaseCount());
       }
       return request.getRequestId().isEmpty()
           ? queue.entry().getPartitionCount()
@@ -184,7 +197,7 @@ final class EnqueueOperation {
       }
       EnqueueResponse.Builder result =
           EnqueueResponse.newBuilder()
-              .setPartitionCount(queue.entry().getPartitionCount())
+              .setPartitionCount(queue.getPublicCount())
               .setIsCongested(reply.getIsCongested())
               .addAllDuplicateIndexes(reply.getOutcome().getDuplicateIndexesList());
       for (long sequence :

@@ -56,7 +56,7 @@ public final class Frontend {
     this.storage = storage;
     this.sender = sender;
     this.state = new StateOperations(storage, sender, memory, chunks);
-    this.keyListing = new KeyListing(format);
+    this.keyListing = new KeyListing();
     PartitionWindows windows = new PartitionWindows(storage, sender);
     this.enqueue = new EnqueueOperation(directory, windows);
     this.dequeue = new DequeueOperation(directory, windows, new RedirectRecorder(storage, sender));

@@ -73,7 +73,7 @@ final class GroupQueries {
     List<RootId> roots = GroupIds.listGroupRoots(directory.getFormat());
     int rootPageSize =
         Math.min(
-            ListingRules.computeRootPageSize(directory.getFormat(), pageSize),
+            ListingRules.computeRootPageSize(directory.getFormat().getShardCount(), pageSize),
             Math.ceilDiv(MAX_MERGED_GROUP_COUNT, roots.size()));
     if (!clientRequest.tryReserveListing(
         (long) roots.size() * rootPageSize * GroupListing.GROUP_MEMORY_BYTES)) {

@@ -11,10 +11,7 @@ import dev.wayline.api.v1.ListKeysResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.index.ListingRules;
-import dev.wayline.core.index.NameRows;
-import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
-import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.NamePage;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,12 +23,7 @@ final class KeyListing {
   /** Bounds one loop's memory for listings. Each has up to a page of names from every root. */
   private static final int MAX_OPEN_KEY_COUNT = 2 * Limits.MAX_KEY_PAGE_SIZE;
 
-  private final Format format;
   private int openKeyCount;
-
-  KeyListing(Format format) {
-    this.format = format;
-  }
 
   void listKeys(ClientRequest clientRequest, ListKeysRequest request) {
     Validation.checkKeyPrefix("prefix", request.getPrefix());
@@ -55,20 +47,13 @@ final class KeyListing {
         Command.newBuilder()
             .setListKeys(
                 request.toBuilder()
-                    .setPageSize(ListingRules.computeRootPageSize(format, pageSize)));
-    Join.<RootId, NamePage>runAll(
-        NameRows.listRoots(format),
-        (root, onPage, onFailure) ->
-            clientRequest.sendCommand(
-                root,
-                command,
-                reply -> {
-                  if (reply.hasFailure()) {
-                    onFailure.accept(reply.getFailure());
-                  } else {
-                    onPage.accept(reply.getNamePage());
-                  }
-                }),
+                    .setPageSize(
+                        ListingRules.computeRootPageSize(
+                            clientRequest.getSender().getShardMap().getCounts().getCount(),
+                            pageSize)));
+    NamePageCollector.collectPages(
+        clientRequest,
+        command,
         pages ->
             describeKeys(clientRequest, request, ListingRules.mergePages(pages, pageSize), respond),
         failure -> respond.accept(Response.newBuilder().setFailure(failure)));

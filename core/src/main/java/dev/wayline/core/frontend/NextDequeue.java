@@ -74,7 +74,8 @@ final class NextDequeue {
     if (receipt.getSkipsNext()) {
       int partitionCount = Math.max(queue.entry().getPartitionCount(), receipt.getPartition() + 1);
       int hintIndex = queue.selectIndex(partitionCount, dequeue.getSelector(), "");
-      DequeueResponse hint = DequeueResponse.newBuilder().setHintPartition(hintIndex).build();
+      DequeueResponse hint =
+          DequeueResponse.newBuilder().setHintPartition(queue.toPublicNumber(hintIndex)).build();
       onMessages.accept(PartitionCaller.addOwnerHint(clientRequest, queue, partitionRoot, hint));
     } else if (reply == null || isRefusedAsEarly(reply)) {
       clientRequest.sendPrepared(

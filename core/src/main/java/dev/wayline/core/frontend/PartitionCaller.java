@@ -15,6 +15,7 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.queue.relay.PartitionLocality;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Sends a request's commands to partitions, and follows their redirects. */
@@ -74,6 +75,39 @@ final class PartitionCaller {
                 onFound.accept(directory.getRoutes(name));
               }
             });
+  }
+
+  /**
+   * Reports the number of partition indexes whose roots may be used. Only the catalog can tell that
+   * this is below {@code neededCount}. A request that needs more has made its number up, or has it
+   * from before a restore.
+   */
+  void findIndexLimit(
+      ClientRequest clientRequest, QueueRoutes queue, int neededCount, IntConsumer onLimit) {
+    if (neededCount <= getIndexLimit(clientRequest, queue) || !queue.isPacked()) {
+      onLimit.accept(getIndexLimit(clientRequest, queue));
+    } else {
+      findQueue(
+          clientRequest,
+          directory,
+          queue.entry().getName(),
+          _ -> onLimit.accept(getIndexLimit(clientRequest, queue)));
+    }
+  }
+
+  /** Reports the index of the partition that a request names. */
+  void findNamedIndex(
+      ClientRequest clientRequest, QueueRoutes queue, int number, IntConsumer onIndex) {
+    int index = queue.fromPublicNumber(number);
+    findIndexLimit(
+        clientRequest,
+        queue,
+        index + 1,
+        limit -> onIndex.accept(index < limit ? index : index % queue.getBaseCount()));
+  }
+
+  static int getIndexLimit(ClientRequest clientRequest, QueueRoutes queue) {
+    return queue.getMaxCount(clientRequest.getSender().getShardMap().getCounts().getIndexLimit());
   }
 
   /** Sends a command to one partition. */
@@ -141,7 +175,9 @@ final class PartitionCaller {
         clientRequest
             .getSender()
             .getOwnerAddress(
-                response.hasHintPartition() ? queue.getRoot(response.getHintPartition()) : root);
+                response.hasHintPartition()
+                    ? queue.getRoot(queue.fromPublicNumber(response.getHintPartition()))
+                    : root);
     if (ownerAddress.isEmpty() || ownerAddress.equals(address)) {
       return response;
     }
@@ -157,7 +193,9 @@ final class PartitionCaller {
       ClientRequest clientRequest, QueueRoutes queue, Reply reply) {
     Outcome outcome = reply.getOutcome();
     if (outcome.hasRedirectPartition()) {
-      return DequeueResponse.newBuilder().setHintPartition(outcome.getRedirectPartition()).build();
+      return DequeueResponse.newBuilder()
+          .setHintPartition(queue.toPublicNumber(outcome.getRedirectPartition()))
+          .build();
     }
     if (outcome.getHasWithheldMessages()) {
       return DequeueResponse.newBuilder().setHasWithheldMessages(true).build();
@@ -171,7 +209,7 @@ final class PartitionCaller {
     int selector = drawSelector(clientRequest, queue, queue.getRoot(index));
     int partitionCount = Math.max(queue.entry().getPartitionCount(), index + 1);
     return response.toBuilder()
-        .setIdlePartition(queue.selectIndex(partitionCount, selector, ""))
+        .setIdlePartition(queue.toPublicNumber(queue.selectIndex(partitionCount, selector, "")))
         .build();
   }
 

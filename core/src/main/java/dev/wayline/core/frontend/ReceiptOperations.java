@@ -146,8 +146,8 @@ final class ReceiptOperations {
 
   /**
    * Reports routes that locate the partitions of the receipts in {@code texts}. In {@code packed},
-   * only the catalog knows whether a partition is a root of its own. {@code next} may throw an
-   * {@link InvalidRequestException}.
+   * only the catalog knows whether a partition is a root of its own, and its tier. {@code next} may
+   * throw an {@link InvalidRequestException}.
    */
   static void loadRoutes(
       ClientRequest clientRequest,
@@ -160,7 +160,11 @@ final class ReceiptOperations {
         || cached.entry().getVersion() > 0
         || texts.stream()
             .map(text -> Receipts.decodeReceipt(queue, text))
-            .allMatch(receipt -> receipt == null || receipt.getInShard())) {
+            .allMatch(
+                receipt ->
+                    receipt == null
+                        || (receipt.getInShard()
+                            && receipt.getPartition() < cached.getBaseCount()))) {
       next.accept(cached);
       return;
     }
@@ -312,7 +316,7 @@ final class ReceiptOperations {
               operation.forPartition.apply(Command.Settle.newBuilder().addAllReceipts(sent)),
               0);
     } else {
-      RootId root = RootId.forKey(queue.format(), first.getKey());
+      RootId root = clientRequest.getSender().getKeyRoot(first.getKey());
       // Each of a request's tasks needs its own record, even in a shared root.
       long salt = Digests.hashText(first.getToken() + "/" + first.getKey()).high();
       command =
@@ -358,11 +362,9 @@ final class ReceiptOperations {
       ClientRequest clientRequest, QueueRoutes queue, Command release, Consumer<Reply> onReply) {
     Holder holder = release.getRelease().getHolder();
     RootId partitionRoot = RootId.forPartition(queue.format(), holder.getTask().getPartition());
-    if (partitionRoot.equals(RootId.forKey(queue.format(), release.getKey()))) {
-      return onReply;
-    }
+    boolean isSameRoot = partitionRoot.equals(RootId.fromRef(release.getRoot()));
     return reply -> {
-      if (reply.hasFailure()) {
+      if (reply.hasFailure() || (isSameRoot && !reply.hasKeyRange())) {
         onReply.accept(reply);
         return;
       }

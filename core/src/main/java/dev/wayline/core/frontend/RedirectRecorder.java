@@ -54,7 +54,7 @@ final class RedirectRecorder {
             .setTargetPartition(targetIndex)
             .build();
     PendingPoll poll = new PendingPoll(clientRequest, redirect, sendPoll);
-    clientRequest.awaitWaitEnd(() -> poll.finishPoll(Outcome.getDefaultInstance()));
+    clientRequest.awaitWaitEnd(() -> poll.finishPoll(queue, Outcome.getDefaultInstance()));
     PartitionId id = new PartitionId(queue.entry().getName(), index);
     List<PendingPoll> polls = pollsByPartition.computeIfAbsent(id, _ -> new ArrayList<>());
     if (polls.isEmpty()) {
@@ -87,7 +87,7 @@ final class RedirectRecorder {
       return;
     }
     for (int index = 0; index < polls.size(); index++) {
-      polls.get(index).finishPoll(reply.getRecordedOutcomes(index));
+      polls.get(index).finishPoll(queue, reply.getRecordedOutcomes(index));
     }
   }
 
@@ -103,7 +103,7 @@ final class RedirectRecorder {
       this.sendPoll = sendPoll;
     }
 
-    void finishPoll(Outcome recorded) {
+    void finishPoll(QueueRoutes queue, Outcome recorded) {
       if (isFinished) {
         return;
       }
@@ -113,7 +113,7 @@ final class RedirectRecorder {
             Response.newBuilder()
                 .setDequeue(
                     DequeueResponse.newBuilder()
-                        .setHintPartition(recorded.getRedirectPartition())));
+                        .setHintPartition(queue.toPublicNumber(recorded.getRedirectPartition()))));
       } else {
         sendPoll.run();
       }

@@ -222,7 +222,7 @@ final class StateOperations {
     if (state.getValue().hasBlob()
         && reply.hasFailure()
         && !Failures.isRetryable(reply.getFailure().getCode())) {
-      storage.deleter().deleteBlob(sender.getKeyRoot(key), key, state.getValue().getBlob());
+      storage.deleter().deleteBlob(sender.getChunkRoot(key), key, state.getValue().getBlob());
     }
   }
 
@@ -240,7 +240,7 @@ final class StateOperations {
     return new ValueWriter(
         storage,
         memory.requests(),
-        sender.getKeyRoot(key),
+        sender.getChunkRoot(key),
         key,
         token,
         writeSequence,

@@ -43,8 +43,8 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
 
   ValueReader(ChunkLoader loader, CommandSender sender, String key, DownloadSink sink) {
     this.loader = loader;
-    this.root = sender.getKeyRoot(key);
-    this.holder = new BlobPin(loader.storage(), sender, root);
+    this.root = sender.getChunkRoot(key);
+    this.holder = new BlobPin(loader.storage(), sender, key);
     this.key = key;
     this.sink = sink;
   }

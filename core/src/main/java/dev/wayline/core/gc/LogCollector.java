@@ -7,6 +7,7 @@ import dev.wayline.core.commitlog.StoredEntry;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.GetResult;
@@ -16,7 +17,6 @@ import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Deletes the listed entries that no shard needs, which their writer left when it lost its roots. A
@@ -29,12 +29,10 @@ final class LogCollector {
   private final Storage storage;
   private final ServerLogs logs;
   private final CommandSender sender;
-  private final int shardCount;
   private final List<LogPosition> entries = new ArrayList<>();
 
-  LogCollector(Storage storage, ServerLogs logs, CommandSender sender, int shardCount) {
+  LogCollector(Storage storage, ServerLogs logs, CommandSender sender) {
     this.logs = logs;
-    this.shardCount = shardCount;
     this.storage = storage;
     this.sender = sender;
   }
@@ -49,12 +47,25 @@ final class LogCollector {
           }
           onDone.run();
         };
-    List<RootId> shards = IntStream.range(0, shardCount).mapToObj(RootId::forShard).toList();
-    Pipeline.runSteps(
-        objects,
-        CONCURRENCY,
-        this::readEntry,
-        () -> Pipeline.runSteps(shards, CONCURRENCY, this::keepNeededEntries, deleteEntries));
+    Pipeline.runSteps(objects, CONCURRENCY, this::readEntry, () -> queryShards(deleteEntries));
+  }
+
+  /** The catalog's reply covers every shard that can have a delta in the entries. */
+  private void queryShards(Runnable onDone) {
+    if (entries.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    sender.sendCommand(
+        RootId.CATALOG,
+        ShardMap.createQuery(),
+        reply -> {
+          if (reply.hasFailure()) {
+            entries.clear();
+          }
+          Pipeline.runSteps(
+              sender.getShardMap().listShards(), CONCURRENCY, this::keepNeededEntries, onDone);
+        });
   }
 
   private void readEntry(ListedObject object, Runnable onDone) {

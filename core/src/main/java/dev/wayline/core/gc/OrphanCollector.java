@@ -7,6 +7,7 @@ import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.key.KeyRules;
 import dev.wayline.core.objectstore.Deleter;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.proto.Reply;
@@ -44,6 +45,10 @@ public final class OrphanCollector {
       if (root.getStager().tryFenceOrphan(name.fence(), name.nonce())) {
         deletions.add(() -> deleter.deleteObject(objectName));
       }
+      onDone.run();
+      return;
+    }
+    if (!KeyRanges.containsHash(root.getKeyRange(), key.high())) {
       onDone.run();
       return;
     }

@@ -3,6 +3,7 @@ package dev.wayline.core.gc;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.commitlog.ServerLogs;
+import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.ObjectNames.DataName;
 import dev.wayline.core.objectstore.RootId;
@@ -11,6 +12,7 @@ import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.routing.Router;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,7 +72,7 @@ public final class Sweeper {
   }
 
   private void collectEntries(List<ListedObject> objects, Runnable onDone) {
-    new LogCollector(storage, logs, router, shardCount).collectEntries(objects, onDone);
+    new LogCollector(storage, logs, router).collectEntries(objects, onDone);
   }
 
   private void collectData(List<ListedObject> objects, Runnable onDone) {
@@ -116,14 +118,17 @@ public final class Sweeper {
     return Math.abs(storage.loop().getWallMillis() - object.modifiedWallMillis()) >= intervalMillis;
   }
 
-  private static Map<RootId, Command.Collect.Builder> groupByRoot(List<ListedObject> objects) {
+  private Map<RootId, Command.Collect.Builder> groupByRoot(List<ListedObject> objects) {
     Map<RootId, Command.Collect.Builder> candidates = new LinkedHashMap<>();
     for (ListedObject object : objects) {
       DataName name = ObjectNames.parseDataName(object.name());
       if (name != null) {
-        candidates
-            .computeIfAbsent(name.root(), _ -> Command.Collect.newBuilder())
-            .addNames(object.name());
+        Digest key = name.key();
+        RootId root =
+            key != null && name.root().kind() == RootRef.Kind.SHARD && shardCount > 0
+                ? router.getShardMap().findKeyRoot(key)
+                : name.root();
+        candidates.computeIfAbsent(root, _ -> Command.Collect.newBuilder()).addNames(object.name());
       }
     }
     return candidates;

@@ -64,7 +64,9 @@ public final class IndexMaintenance {
       if (policy.getRetentionMs() > 0 && nowMillis >= nextPassMillis) {
         nextPassMillis = nowMillis + RetentionRules.computePassIntervalMillis(policy);
         Command.Builder command = Command.newBuilder().setStartKeyExpiry(policy.getPrefix());
-        roots.stream().filter(isOwned).forEach(root -> sender.sendCommand(root, command, _ -> {}));
+        List<RootId> shards = sender.getShardMap().listShards();
+        (shards.isEmpty() ? roots : shards)
+            .stream().filter(isOwned).forEach(root -> sender.sendCommand(root, command, _ -> {}));
       }
       schedule.put(policy, nextPassMillis);
     }

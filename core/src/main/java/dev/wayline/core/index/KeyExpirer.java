@@ -111,6 +111,7 @@ final class KeyExpirer extends BackgroundJob {
         page.rows().stream()
             .filter(
                 row -> createCommand(row.getKey(), getHint(row), cached, maxClockMillis) != null)
+            .filter(row -> NameRows.isOwned(root, row.getKey()))
             .limit(MAX_BATCH_COUNT)
             .toList();
     RowKey next =

@@ -59,6 +59,11 @@ public final class KeyIndex implements StateMachine {
     }
   }
 
+  /** Returns whether keys of earlier releases may still lack their names. */
+  public boolean startScanIfIncomplete() {
+    return scanner.startIfIncomplete();
+  }
+
   private void addNames(Call call, Command.IndexKeys command) {
     command.getNames().getNamesList().forEach(this::addName);
     if (command.hasClosedSource()) {
@@ -71,8 +76,10 @@ public final class KeyIndex implements StateMachine {
 
   private void addName(ByteString name) {
     RowKey key = NameRows.toRowKey(name);
-    expirer.onNameAdded(key);
-    root.getTable().overwritePaged(key, Entry.getDefaultInstance());
+    if (NameRows.isOwned(root, key)) {
+      expirer.onNameAdded(key);
+      root.getTable().overwritePaged(key, Entry.getDefaultInstance());
+    }
   }
 
   private void listNames(Call call, ListKeysRequest request) {
@@ -123,9 +130,10 @@ public final class KeyIndex implements StateMachine {
         .readPaged(reader -> reader.scanRows(start, end, scanBytes), onRows, call::sendFailure);
   }
 
-  private static void appendNames(List<Row> rows, NamePage.Builder page, int pageSize) {
+  private void appendNames(List<Row> rows, NamePage.Builder page, int pageSize) {
     for (Row row : rows) {
-      if (row.getEntry().getExpiryHint().hasExpiredRootClockMs()) {
+      if (row.getEntry().getExpiryHint().hasExpiredRootClockMs()
+          || !NameRows.isOwned(root, row.getKey())) {
         continue;
       }
       if (page.getNamesCount() == pageSize) {
@@ -137,6 +145,11 @@ public final class KeyIndex implements StateMachine {
   }
 
   private void confirmPage(Call call, NamePage page) {
-    root.confirmReply(call, Reply.newBuilder().setNamePage(page).build());
+    Reply.Builder reply = Reply.newBuilder().setNamePage(page);
+    if (root.getId().kind() == RootRef.Kind.SHARD
+        && root.getKeyRange().getModulus() != root.getFormat().getShardCount()) {
+      reply.setKeyRange(root.getKeyRange());
+    }
+    root.confirmReply(call, reply.build());
   }
 }

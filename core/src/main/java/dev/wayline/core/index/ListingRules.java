@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.ListKeysRequest;
-import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.NamePage;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,9 +23,8 @@ public final class ListingRules {
   private ListingRules() {}
 
   /** Returns how many names to request from each root for a page of {@code pageSize}. */
-  public static int computeRootPageSize(Format format, int pageSize) {
-    int shardCount = Math.max(1, format.getShardCount());
-    return Math.min(pageSize, 2 * pageSize / shardCount + EXTRA_NAMES_PER_SHARD);
+  public static int computeRootPageSize(int shardCount, int pageSize) {
+    return Math.min(pageSize, 2 * pageSize / Math.max(1, shardCount) + EXTRA_NAMES_PER_SHARD);
   }
 
   /** Returns the lowest name that the page of {@code request} can have. */

@@ -1,8 +1,10 @@
 package dev.wayline.core.index;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.List;
@@ -17,7 +19,7 @@ public final class NameRows {
 
   private NameRows() {}
 
-  /** Returns the roots that hold names: the shards, or else the index roots. */
+  /** Returns the roots that hold names: the format's shards, or else the index roots. */
   public static List<RootId> listRoots(Format format) {
     return format.getShardCount() > 0
         ? IntStream.range(0, format.getShardCount()).mapToObj(RootId::forShard).toList()
@@ -27,6 +29,11 @@ public final class NameRows {
   /** Returns the index root for a hash, or for any other number. */
   public static RootId selectIndexRoot(long number) {
     return RootId.forIndex(Math.floorMod(number, INDEX_ROOT_COUNT));
+  }
+
+  /** A shard also has the names of keys that are on their way to it, or have left. */
+  static boolean isOwned(RootView root, RowKey key) {
+    return KeyRanges.containsKey(root.getKeyRange(), getName(key).toStringUtf8());
   }
 
   public static RowKey toRowKey(ByteString name) {

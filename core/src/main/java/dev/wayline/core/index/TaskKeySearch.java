@@ -1,7 +1,10 @@
 package dev.wayline.core.index;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Pipeline;
@@ -10,6 +13,7 @@ import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.ShardCounts;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Root;
 import java.util.ArrayList;
@@ -20,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,7 @@ final class TaskKeySearch {
   private final Consumer<Failure> onFailure;
   private final Set<Long> unmatchedHashes = new LinkedHashSet<>();
   private Map<RootId, Long> scanIds = Map.of();
+  private ShardCounts firstCounts = ShardCounts.getDefaultInstance();
   private @Nullable Failure failure;
 
   TaskKeySearch(
@@ -69,6 +73,7 @@ final class TaskKeySearch {
 
   /** Finds every task that is stored when this call starts and still is when it ends. */
   void runConfirmedRounds(Runnable onDone) {
+    firstCounts = sender.getShardMap().getCounts();
     runConfirmedRounds(MAX_TRANSFER_COUNT + 1, onDone);
   }
 
@@ -77,10 +82,31 @@ final class TaskKeySearch {
     runRound(
         true,
         () -> {
-          if (remainingCount == 1 || scanIds.equals(previousIds) || unmatchedHashes.isEmpty()) {
+          if (scanIds.equals(previousIds) || unmatchedHashes.isEmpty()) {
+            onDone.run();
+          } else if (remainingCount > 1) {
+            runConfirmedRounds(remainingCount - 1, onDone);
+          } else {
+            finishIfNoKeyMoved(onDone);
+          }
+        });
+  }
+
+  /** A task result that moves with its key makes further transfers. */
+  private void finishIfNoKeyMoved(Runnable onDone) {
+    sendCommand(
+        RootId.CATALOG,
+        Command.newBuilder().setListRootQueues(ListQueuesRequest.getDefaultInstance()),
+        0,
+        _ -> {
+          if (failure == null
+              && firstCounts.getCount() == firstCounts.getTargetCount()
+              && firstCounts.equals(sender.getShardMap().getCounts())) {
             onDone.run();
           } else {
-            runConfirmedRounds(remainingCount - 1, onDone);
+            onFailure.accept(
+                requireNonNullElse(
+                    failure, Failures.create(FailureCode.UNAVAILABLE, "The shard count changes")));
           }
         });
   }
@@ -88,9 +114,6 @@ final class TaskKeySearch {
   private void runRound(boolean needsConfirmation, Runnable onDone) {
     scanIds = new HashMap<>();
     List<RootId> roots = new ArrayList<>(List.of(RootId.CATALOG));
-    IntStream.range(0, root.getFormat().getShardCount())
-        .mapToObj(RootId::forShard)
-        .forEach(roots::add);
     Runnable finish =
         () -> {
           if (failure == null) {
@@ -121,6 +144,7 @@ final class TaskKeySearch {
             roots.addAll(QueueRoutes.of(root.getFormat(), queue).listPartitionRoots());
           }
           if (reply.getNextPageToken().isEmpty()) {
+            roots.addAll(1, sender.getShardMap().listShards());
             onDone.run();
           } else {
             listPartitionRoots(reply.getNextPageToken(), roots, onDone);

@@ -247,7 +247,9 @@ public final class KeyWriter {
           .afterCommit(
               () ->
                   deleter.deleteBlob(
-                      root.getId(), version.getName(), version.getValue().getBlob()));
+                      root.getId().getBaseRoot(root.getFormat().getShardCount()),
+                      version.getName(),
+                      version.getValue().getBlob()));
     }
   }
 

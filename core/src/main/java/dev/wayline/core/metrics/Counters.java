@@ -86,6 +86,10 @@ public final class Counters {
     PRELOADED_KEYS,
     /** Times that a saturated partition began to reserve prefetched tasks for {@code next}. */
     STARTED_RESERVES,
+    /** Attempts to move a range of keys to another shard. */
+    STARTED_KEY_MOVES,
+    FINISHED_KEY_MOVES,
+    COPIED_KEY_ROWS,
     FINISHED_GROUPS,
     FAILED_GROUPS,
     /** Messages that were not added because of their unique IDs. */

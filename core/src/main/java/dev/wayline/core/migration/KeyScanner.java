@@ -80,7 +80,10 @@ public final class KeyScanner extends BackgroundJob implements NameScan {
 
   @Override
   protected boolean hasWork() {
-    return !root.getFormat().getHasCompleteKeyIndex() && !getProgress().getIsComplete();
+    // A shard beyond the format's count gets keys only together with their names.
+    return !root.getFormat().getHasCompleteKeyIndex()
+        && root.getId().getBaseRoot(root.getFormat().getShardCount()).equals(root.getId())
+        && !getProgress().getIsComplete();
   }
 
   @Override

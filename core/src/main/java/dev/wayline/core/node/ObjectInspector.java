@@ -26,6 +26,7 @@ import dev.wayline.core.proto.RollbackMarkerVersion;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.V1Segment;
+import dev.wayline.core.resharding.ShardRows;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.StoredRows;
 import java.util.ArrayList;
@@ -119,12 +120,19 @@ public final class ObjectInspector {
   public static Set<String> listReferences(RootId root, RootVersion version, List<Row> rows) {
     List<Payload> payloads = listStructure(version);
     Set<String> names = new LinkedHashSet<>();
+    Entry shardState =
+        rows.stream().map(Row::getEntry).filter(Entry::hasShardState).findAny().orElse(null);
     for (Row row : rows) {
       Entry entry = row.getEntry();
       payloads.add(entry.getPayload());
+      if (ShardRows.isCopy(root, shardState, row.getKey())) {
+        continue;
+      }
       Blob blob = entry.getKey().getValue().getBlob();
       for (int index = 0; index < blob.getChunkCrc32CCount(); index++) {
-        names.add(ObjectNames.getChunkName(root, entry.getKey().getName(), blob, index));
+        names.add(
+            ObjectNames.getChunkName(
+                root.getBaseRoot(version.getShardCount()), entry.getKey().getName(), blob, index));
       }
     }
     payloads.stream()

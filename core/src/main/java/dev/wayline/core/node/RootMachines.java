@@ -1,5 +1,7 @@
 package dev.wayline.core.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
@@ -26,8 +28,10 @@ import dev.wayline.core.proto.CommandOptions.Entity;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.queue.Partitions;
+import dev.wayline.core.resharding.ShardMachine;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.CommandSender;
@@ -43,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the state machines that each kind of root has, for one loop. */
 final class RootMachines implements MachineFactory {
@@ -81,12 +86,17 @@ final class RootMachines implements MachineFactory {
   /** Gives each command to the entity that its {@link CommandType} names, if the root has that. */
   private final class RootMachine implements StateMachine {
     private final Root root;
+    private final @Nullable ShardMachine shard;
     private final TaskKeys keys;
 
     private final Map<Entity, StateMachine> entities = new LinkedHashMap<>();
 
     RootMachine(Root root) {
       this.root = root;
+      shard =
+          root.getId().kind() == RootRef.Kind.SHARD
+              ? new ShardMachine(root, this::hasAllNames)
+              : null;
       keys = new TaskKeys(root, keyWriter, this::trySendInCommit);
       if (!root.getId().isSingleKey()) {
         // The previous owner may have left leases that nobody has claimed.
@@ -99,6 +109,7 @@ final class RootMachines implements MachineFactory {
           // No key of `packed` is ever unindexed, so a shard's name log stays empty.
           addQueueEntities(new NameLog(root, sender));
           entities.put(Entity.KEY_INDEX, index);
+          entities.put(Entity.SHARD, requireNonNull(shard));
         }
         case QUEUE -> {
           NameLog nameLog = new NameLog(root, sender);
@@ -119,7 +130,11 @@ final class RootMachines implements MachineFactory {
     public void applyCall(Call call) {
       Entity entity = CommandType.of(call.getCommand()).entity();
       switch (entity) {
-        case KEY -> keys.applyCall(call);
+        case KEY -> {
+          if (shard == null || shard.tryAdmitKeyCall(call)) {
+            keys.applyCall(call);
+          }
+        }
         case ROOT -> applyToRoot(call);
         // Most keys' own roots never get such a query.
         case TASK_KEY_FINDER ->
@@ -144,6 +159,7 @@ final class RootMachines implements MachineFactory {
       keys.prepareCommit();
       getEntity(Entity.KEY_INDEX).prepareCommit();
       getEntity(Entity.KEY_POLICIES).prepareCommit();
+      getEntity(Entity.SHARD).prepareCommit();
     }
 
     @Override
@@ -185,6 +201,11 @@ final class RootMachines implements MachineFactory {
         root.confirmReply(
             call, Reply.newBuilder().addAllLogPositions(root.listLogPositions()).build());
       }
+    }
+
+    private boolean hasAllNames() {
+      return getEntity(Entity.KEY_INDEX) instanceof KeyIndex index
+          && !index.startScanIfIncomplete();
     }
 
     private KeyIndex createKeyIndex() {

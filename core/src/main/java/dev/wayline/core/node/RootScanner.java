@@ -18,8 +18,6 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Confirms each shard and partition root that this server owns: after a change of view, and slowly
@@ -73,18 +71,7 @@ final class RootScanner {
   private void scheduleScan(long delayMillis) {
     long number = ++scanNumber;
     timer.cancel();
-    timer =
-        storage
-            .loop()
-            .schedule(
-                delayMillis,
-                () ->
-                    listQueues(
-                        number,
-                        "",
-                        IntStream.range(0, format.getShardCount())
-                            .mapToObj(RootId::forShard)
-                            .collect(Collectors.toCollection(ArrayList::new))));
+    timer = storage.loop().schedule(delayMillis, () -> listQueues(number, "", new ArrayList<>()));
   }
 
   private void listQueues(long number, String pageToken, List<RootId> roots) {
@@ -101,6 +88,9 @@ final class RootScanner {
         reply -> {
           for (QueueEntry queue : reply.getQueuesList()) {
             roots.addAll(QueueRoutes.of(format, queue).listPartitionRoots());
+          }
+          if (!reply.hasFailure() && reply.getNextPageToken().isEmpty()) {
+            roots.addAll(0, router.getShardMap().listShards());
           }
           roots.removeIf(id -> !router.getView().isOwner(address, id));
           if (reply.hasFailure()) {

@@ -24,6 +24,7 @@ import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.StatusHistory;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyWatcher;
@@ -37,6 +38,9 @@ import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.port.WarmUp;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.PeerRequest;
+import dev.wayline.core.resharding.LoopCountRule;
+import dev.wayline.core.resharding.ShardCountRule;
+import dev.wayline.core.resharding.ShardResizer;
 import dev.wayline.core.rollback.RollbackDetector;
 import dev.wayline.core.routing.Router;
 import java.util.ArrayList;
@@ -71,6 +75,7 @@ public final class WaylineNode implements Node {
   private final List<Storage> storages = new ArrayList<>();
   private final List<LoopService> services = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
+  private ShardCountRule shardCountRule;
   private @Nullable Membership membership;
   private @Nullable Runnable onFirstReady;
   private Cancellable confirmationTimer = Cancellable.NONE;
@@ -107,6 +112,7 @@ public final class WaylineNode implements Node {
       LocalState localState,
       TransferMemory memory,
       WarmUp warmUp) {
+    this.shardCountRule = new LoopCountRule(config.limits());
     this.warmUp = warmUp;
     this.localState = localState;
     this.memory = memory;
@@ -139,6 +145,11 @@ public final class WaylineNode implements Node {
               payloadCacheBytes));
       services.add(new LoopService());
     }
+  }
+
+  /** Lets a simulation decide the shard count. Precedes {@link #start}. */
+  public void setShardCountRule(ShardCountRule rule) {
+    shardCountRule = rule;
   }
 
   @Override
@@ -272,14 +283,15 @@ public final class WaylineNode implements Node {
       return;
     }
     ServerLogs serverLogs = new ServerLogs(storages.subList(0, controlIndex));
-    SlotLoads slotLoads = new SlotLoads(format);
+    ShardMap shardMap = new ShardMap(format);
+    SlotLoads slotLoads = new SlotLoads(shardMap);
     for (int index = 0; index < controlIndex; index++) {
       Loop loop = resources.get(index).loop();
       routers.add(
           new Router(
               storages.get(index),
               serverLogs,
-              format,
+              shardMap,
               resources.get(index).peers(),
               routers,
               slotLoads,
@@ -299,11 +311,20 @@ public final class WaylineNode implements Node {
         new IndexMaintenance(
             storages.getFirst(), format, routers.getFirst(), policies, this::isOwner);
     routers.getFirst().getLoop().execute(maintenance::runTick);
+    if (format.getShardCount() > 0) {
+      ShardResizer resizer =
+          new ShardResizer(
+              storages.getFirst(),
+              routers.getFirst(),
+              shardCountRule,
+              slotLoads::getClusterCommandsPerSecond);
+      routers.getFirst().getLoop().execute(resizer::runTick);
+    }
     membership =
         new Membership(
             storages.getLast(),
             routers.stream().map(Router::getLoop).toList(),
-            format,
+            shardMap,
             resources.getLast().peers(),
             slotLoads,
             warmUp,

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public record RootId(RootRef.Kind kind, long high, long low, int index) {
   public static final RootId CATALOG = new RootId(RootRef.Kind.CATALOG, 0, 0, 0);
 
-  /** Returns the root of {@code key}. This function is what distinguishes the layouts' keys. */
+  /**
+   * Returns the first root of {@code key}, which also names its chunks. This function is what
+   * distinguishes the layouts' keys. {@link ShardMap} has the present root.
+   */
   public static RootId forKey(Format format, String key) {
     return forKey(format, Digests.hashText(key));
   }
@@ -33,7 +36,8 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
     }
     int shardCount = format.getShardCount();
     return forShard(
-        (Math.floorMod(partition.getHigh(), shardCount) + partition.getIndex()) % shardCount);
+        partition.getShardTier() * shardCount
+            + (Math.floorMod(partition.getHigh(), shardCount) + partition.getIndex()) % shardCount);
   }
 
   public static RootId forShard(int index) {
@@ -50,6 +54,11 @@ public record RootId(RootRef.Kind kind, long high, long low, int index) {
 
   public RootRef toRef() {
     return RootRef.newBuilder().setKind(kind).setHigh(high).setLow(low).setIndex(index).build();
+  }
+
+  /** Returns the one of the format's {@code shardCount} shards from which a shard descends. */
+  public RootId getBaseRoot(int shardCount) {
+    return kind == RootRef.Kind.SHARD && shardCount > 0 ? forShard(index % shardCount) : this;
   }
 
   /** Returns whether the root holds a single key, so that there may be millions like it. */

@@ -15,6 +15,7 @@ import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
@@ -60,6 +61,7 @@ public final class Router implements CommandSender {
   private final Storage storage;
   private final String address;
   private final Format format;
+  private final ShardMap shardMap;
   private final PeerTransport transport;
   private final List<Router> routers;
   private final SlotLoads slotLoads;
@@ -79,7 +81,7 @@ public final class Router implements CommandSender {
   public Router(
       Storage storage,
       ServerLogs serverLogs,
-      Format format,
+      ShardMap shardMap,
       PeerTransport transport,
       List<Router> routers,
       SlotLoads slotLoads,
@@ -88,7 +90,8 @@ public final class Router implements CommandSender {
     this.loop = storage.loop();
     this.storage = storage;
     this.address = storage.config().address();
-    this.format = format;
+    this.format = shardMap.getFormat();
+    this.shardMap = shardMap;
     this.transport = transport;
     this.routers = routers;
     this.slotLoads = slotLoads;
@@ -168,8 +171,8 @@ public final class Router implements CommandSender {
   }
 
   @Override
-  public RootId getKeyRoot(String key) {
-    return RootId.forKey(format, key);
+  public ShardMap getShardMap() {
+    return shardMap;
   }
 
   @Override
@@ -244,6 +247,8 @@ public final class Router implements CommandSender {
     Owner owner = view.placement().findOwner(call.getRootId());
     if (!call.isLive()) {
       call.startDeadlineTimer();
+    } else if (shardMap.isBeyondLimit(call.getRootId())) {
+      confirmShard(call);
     } else if (owner != null && owner.address().equals(address)) {
       moveToLoop(findRouter(call.getRootId()), call);
     } else if (owner != null && call.getHopCount() < getMaxHopCount(call)) {
@@ -253,6 +258,25 @@ public final class Router implements CommandSender {
     } else {
       loop.execute(() -> call.sendFailure(FailureCode.UNAVAILABLE, "has no reachable owner"));
     }
+  }
+
+  /** Cleanup and backups rely on there being no shard beyond the catalog's limit. */
+  private void confirmShard(Call call) {
+    call.startDeadlineTimer();
+    sendCommand(
+        RootId.CATALOG,
+        ShardMap.createQuery(),
+        reply -> {
+          if (!shardMap.isBeyondLimit(call.getRootId())) {
+            routeCall(call);
+          } else if (!reply.hasFailure() && call.getCommand().hasQueue()) {
+            // A receipt from before a restore, or an edited one, is fenced by any partition.
+            call.setRoot(call.getRootId().getBaseRoot(format.getShardCount()));
+            routeCall(call);
+          } else {
+            call.sendFailure(FailureCode.UNAVAILABLE, "names a shard that is not known to exist");
+          }
+        });
   }
 
   private boolean isHost(RootId root) {
@@ -376,6 +400,7 @@ public final class Router implements CommandSender {
     public void onResponse(PeerResponse response) {
       peerCall = Cancellable.NONE;
       if (response.hasReply()) {
+        shardMap.recordReply(response.getReply());
         call.sendReply(response.getReply());
       } else {
         onConnectionFailure(false);

@@ -16,6 +16,7 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Forward;
+import dev.wayline.core.proto.KeyRange;
 import dev.wayline.core.proto.Reply;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -31,10 +32,11 @@ public final class Call implements CallView {
   private static final long HOP_MARGIN_MILLIS = 20;
 
   private final Loop loop;
-  private final Command command;
-  private final RootId rootId;
   private final long arrivalMillis;
   private final Consumer<Reply> callback;
+  private Command command;
+  private RootId rootId;
+  private @Nullable KeyRange redirectingRange;
   private long forwardDeadlineMillis = Long.MAX_VALUE;
   private int hopCount;
   private boolean isHopCountReset;
@@ -365,6 +367,24 @@ public final class Call implements CallView {
     isCongested = true;
   }
 
+  /**
+   * Takes the call from the shard that has only {@code range}, and addresses it to {@code root}.
+   * The reply tells the sender that range.
+   */
+  void redirectTo(RootId root, KeyRange range) {
+    onFinish.run();
+    resetRoute();
+    redirectingRange = range;
+    setRoot(root);
+  }
+
+  /** Addresses a call that no root holds to another one. */
+  public void setRoot(RootId root) {
+    rootId = root;
+    // A `next` for the new root would not wait for this call's success. Its sender repeats it.
+    command = command.toBuilder().setRoot(root.toRef()).clearNext().build();
+  }
+
   /** Prepares the call for the next owner of its root. */
   void resetRoute() {
     // Its sender cannot abandon a call without wait_ms. With unlimited resets, each copy that the
@@ -404,13 +424,20 @@ public final class Call implements CallView {
       replyMemory.releaseAll();
     }
     onFinish.run();
+    callback.accept(
+        completeReply(
+            redirectingRange == null
+                ? reply
+                : reply.toBuilder().setKeyRange(redirectingRange).build()));
+  }
+
+  private Reply completeReply(Reply reply) {
     if (isCongested) {
-      callback.accept(reply.toBuilder().setIsCongested(true).build());
-    } else if (nextReply != null && !reply.hasFailure()) {
-      callback.accept(reply.toBuilder().setNext(nextReply).build());
-    } else {
-      callback.accept(reply);
+      return reply.toBuilder().setIsCongested(true).build();
     }
+    return nextReply == null || reply.hasFailure()
+        ? reply
+        : reply.toBuilder().setNext(nextReply).build();
   }
 
   /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */

@@ -144,6 +144,10 @@ final class CommitLoop implements CommitLog.Member {
     leaveLog();
   }
 
+  void cancelRetirement() {
+    isRetiring = false;
+  }
+
   /** Returns whether a CAS is in flight, or the root has not left its log yet. */
   boolean isFinishing() {
     return writer != null || !pins.isEmpty();

@@ -123,7 +123,7 @@ public final class Deduplicator {
    * partitions. A conflict in one of them would leave the request applied in part.
    */
   private @Nullable Outcome findOutcome(Command command) {
-    Outcome recorded = records.findOutcome(command.getRequest());
+    Outcome recorded = records.findOutcome(command.getRequest(), !command.getKey().isEmpty());
     boolean isStep =
         command.hasPurge()
             || command.hasRedrive()

@@ -5,12 +5,14 @@ import dev.wayline.core.expiry.ServiceClock;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.table.BlockCache;
+import java.util.function.Consumer;
 
 /** What the roots of one loop share. */
 record LoopContext(
     Storage storage,
     Format format,
     CommandSender sender,
+    Consumer<Call> rerouter,
     ServiceClock serviceClock,
     KnownVersions knownVersions,
     EvictedDeadlines evictedDeadlines,

@@ -10,12 +10,14 @@ import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.FeatureLevel;
+import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.KeyRange;
 import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.Reply;
@@ -26,6 +28,7 @@ import dev.wayline.core.table.ContentLoader;
 import dev.wayline.core.table.ExpiryIndex;
 import dev.wayline.core.table.MemoryAccount;
 import dev.wayline.core.table.ObjectStager;
+import dev.wayline.core.table.RequestRecords;
 import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.RootContent;
 import dev.wayline.core.table.RowKey;
@@ -63,6 +66,7 @@ public final class Root implements RootView, Effects.Host {
   private final ExpiryTimer expiryTimer;
   private final long term;
   private final TimeFloor timeFloor;
+  private KeyRange keyRange = KeyRanges.ALL;
   private long deliveryNonce;
   private StateMachine machine = _ -> {};
   private CommitWaiters waiters = new CommitWaiters();
@@ -77,6 +81,11 @@ public final class Root implements RootView, Effects.Host {
     void requestCommit();
 
     void reopenCall(Call call);
+
+    void rerouteCall(Call call);
+
+    /** Loads the root again once its writes have ended, and applies the open calls to that. */
+    void requestReload();
 
     void onCompacted();
 
@@ -135,6 +144,34 @@ public final class Root implements RootView, Effects.Host {
   @Override
   public Format getFormat() {
     return context.format();
+  }
+
+  @Override
+  public KeyRange getKeyRange() {
+    return keyRange;
+  }
+
+  /** Precedes the creation of the state machines that use the range. */
+  public void setKeyRange(KeyRange keyRange) {
+    this.keyRange = keyRange;
+  }
+
+  /** Passes on a call whose key is outside {@link #getKeyRange}. */
+  public void redirectCall(Call call) {
+    if (call.isLive()) {
+      getTopology().getShardMap().recordRange(keyRange);
+      call.redirectTo(getTopology().getKeyRoot(call.getCommand().getKey()), keyRange);
+      writer.rerouteCall(call);
+    }
+  }
+
+  /** Commits the present content, and then discards all state that is only in memory. */
+  public void reloadAfterCommit() {
+    afterCommit(writer::requestReload);
+  }
+
+  public RequestRecords getRecords() {
+    return content.getRecords();
   }
 
   public Loop getLoop() {

@@ -50,6 +50,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   private @Nullable Cancellable retirementTimer;
   private @Nullable MemoryWait memoryWait;
   private boolean isLoadingForDeadline;
+  private boolean isReloadRequested;
 
   private long knownSequence;
   private long minSequence;
@@ -106,6 +107,28 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   @Override
   public void reopenCall(Call call) {
     openCalls.reopenCall(call);
+  }
+
+  @Override
+  public void rerouteCall(Call call) {
+    context.rerouter().accept(call);
+  }
+
+  @Override
+  public void requestReload() {
+    isReloadRequested = true;
+    commits.retire();
+    loop.execute(this::reloadIfFinished);
+  }
+
+  /** A root that has left its log is loaded without a fence, which would end that log. */
+  private void reloadIfFinished() {
+    if (isReloadRequested && retirementTimer == null && !commits.isFinishing()) {
+      discardRoot();
+      // The holders of arriving keys could not renew, as during a change of owner.
+      stalls.recordMove(loop.getMonotonicMillis(), loop.getMonotonicMillis());
+      loadRoot(Priority.RENEWAL);
+    }
   }
 
   @Override
@@ -346,6 +369,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
 
   @Override
   public void onWriteEnded() {
+    reloadIfFinished();
     if (retirementTimer != null && phase != Phase.CLOSED && !commits.isFinishing()) {
       close();
     }
@@ -373,6 +397,10 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   private void discardRoot() {
     load.cancel();
     commits.stop();
+    if (isReloadRequested && retirementTimer == null) {
+      commits.cancelRetirement();
+    }
+    isReloadRequested = false;
     if (root != null) {
       root.close();
       discardedRoot = root;

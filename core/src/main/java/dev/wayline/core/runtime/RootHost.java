@@ -43,7 +43,6 @@ public final class RootHost {
   private final Storage storage;
   private final LoopContext context;
   private final MachineFactory machines;
-  private final Consumer<Call> rerouter;
 
   private final Map<RootId, RootCache> caches = new HashMap<>();
   private final KeyRetention keyRetention;
@@ -67,7 +66,6 @@ public final class RootHost {
     this.storage = storage;
 
     this.machines = machines;
-    this.rerouter = rerouter;
     this.keyRetention = new KeyRetention(storage.loop());
     long cacheBytes = storage.cacheBytes();
     CommitPacer pacer = new CommitPacer(storage.loop());
@@ -76,6 +74,7 @@ public final class RootHost {
             storage,
             format,
             sender,
+            rerouter,
             new ServiceClock(storage.loop(), storage.stalls()),
             new KnownVersions(Math.clamp(cacheBytes >> 10, 16, 1 << 18)),
             new EvictedDeadlines(
@@ -212,7 +211,7 @@ public final class RootHost {
     for (Call call : openCalls) {
       openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
       call.resetRoute();
-      rerouter.accept(call);
+      context.rerouter().accept(call);
     }
   }
 

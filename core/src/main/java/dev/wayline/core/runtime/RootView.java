@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.CoreLimits;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.KeyRange;
 import dev.wayline.core.table.MemoryAccount;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.Table;
@@ -21,6 +22,9 @@ public interface RootView {
   RootId getId();
 
   Format getFormat();
+
+  /** Returns the keys that the root owns, or has the names of. They change only with a load. */
+  KeyRange getKeyRange();
 
   Table getTable();
 

@@ -1,11 +1,23 @@
 package dev.wayline.core.runtime;
 
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.PartitionRef;
 
 /** Where entities are stored, and which servers own them now. */
 public interface Topology {
-  RootId getKeyRoot(String key);
+  ShardMap getShardMap();
+
+  /** Returns the root that probably has {@code key}. Any other shard passes its commands on. */
+  default RootId getKeyRoot(String key) {
+    return getShardMap().findKeyRoot(Digests.hashText(key));
+  }
+
+  /** Returns the root in the names of the chunks of {@code key}, which never changes. */
+  default RootId getChunkRoot(String key) {
+    return RootId.forKey(getShardMap().getFormat(), key);
+  }
 
   RootId getPartitionRoot(PartitionRef partition);
 

@@ -42,6 +42,7 @@ final class RecordPeriod {
 
   private final long firstClockMillis;
   private final boolean hasPublicFingerprints;
+  private final boolean isImported;
   private long lastClockMillis;
   private long maxRequestTimeMillis;
   private byte[] log;
@@ -57,18 +58,28 @@ final class RecordPeriod {
   RecordPeriod(long clockMillis) {
     firstClockMillis = clockMillis;
     hasPublicFingerprints = true;
+    isImported = false;
     log = new byte[64];
   }
 
   RecordPeriod(RecordLog stored, ByteString content) {
     firstClockMillis = stored.getFirstClockMs();
     hasPublicFingerprints = stored.getHasPublicFingerprints();
+    isImported = stored.getIsImported();
     lastClockMillis = stored.getLastClockMs();
     maxRequestTimeMillis = stored.getMaxRequestTimeMs();
     parts.addAll(stored.getPartsList());
     log = content.toByteArray();
     logBytes = log.length;
     rebuildIndex(Integer.highestOneBit(logBytes / OUTCOME_OFFSET + 2) * 2);
+  }
+
+  long getFirstClockMillis() {
+    return firstClockMillis;
+  }
+
+  boolean isImported() {
+    return isImported;
   }
 
   long getLastClockMillis() {
@@ -86,7 +97,8 @@ final class RecordPeriod {
   boolean isFull(long clockMillis) {
     return clockMillis - firstClockMillis >= PERIOD_MILLIS
         || logBytes >= MAX_LOG_BYTES
-        || !hasPublicFingerprints;
+        || !hasPublicFingerprints
+        || isImported;
   }
 
   long getMemoryBytes() {
@@ -161,6 +173,26 @@ final class RecordPeriod {
     return UnsafeByteOperations.unsafeWrap(log, offset, logBytes - offset);
   }
 
+  /** Returns the length of the record at {@code offset} of {@code log}. */
+  static int getRecordBytes(ByteString log, int offset) {
+    CodedInputStream input = log.substring(offset + OUTCOME_OFFSET).newCodedInput();
+    try {
+      return input.readRawVarint32() + input.getTotalBytesRead() + OUTCOME_OFFSET;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the hash and the fingerprint of {@code record}. */
+  static RequestKey readRequest(ByteString record) {
+    ByteBuffer buffer = record.substring(0, OUTCOME_OFFSET).asReadOnlyByteBuffer();
+    return RequestKey.newBuilder()
+        .setHigh(buffer.getLong())
+        .setLow(buffer.getInt())
+        .setFingerprint(buffer.getInt())
+        .build();
+  }
+
   /** Returns the period for the next version. */
   RecordLog toStored() {
     versionBytes = logBytes;
@@ -180,7 +212,8 @@ final class RecordPeriod {
         .setFirstClockMs(firstClockMillis)
         .setLastClockMs(lastClockMillis)
         .setMaxRequestTimeMs(maxRequestTimeMillis)
-        .setHasPublicFingerprints(hasPublicFingerprints);
+        .setHasPublicFingerprints(hasPublicFingerprints)
+        .setIsImported(isImported);
   }
 
   /** Returns the first cell from {@code startCell} with the ID of {@code request}, or -1. */

@@ -2,9 +2,12 @@ package dev.wayline.core.table;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
+import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.proto.KeyPage;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RecordLog;
+import dev.wayline.core.proto.RecordPosition;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.proto.RootVersion;
 import java.util.ArrayList;
@@ -65,9 +68,18 @@ public final class RequestRecords {
 
   /** Returns the request's own outcome, or else {@link #CONFLICT}, or else null. */
   public @Nullable Outcome findOutcome(RequestKey request) {
+    return findOutcome(request, /* includesImported= */ false);
+  }
+
+  /**
+   * Only a command on a key may use imported records. A request such as a purge has the same record
+   * key in every partition.
+   */
+  public @Nullable Outcome findOutcome(RequestKey request, boolean includesImported) {
     boolean hasConflict = false;
     for (RecordPeriod period : periods) {
-      Outcome outcome = period.findOutcome(request);
+      Outcome outcome =
+          includesImported || !period.isImported() ? period.findOutcome(request) : null;
       if (CONFLICT.equals(outcome)) {
         hasConflict = true;
       } else if (outcome != null) {
@@ -96,9 +108,93 @@ public final class RequestRecords {
       if (!periods.isEmpty()) {
         changeNewest(RecordPeriod::trimToSize);
       }
-      addPeriod(new RecordPeriod(clockMillis));
+      addPeriod(new RecordPeriod(selectFirstClockMillis(clockMillis)));
     }
     changeNewest(period -> period.addRecord(request, outcome, clockMillis));
+  }
+
+  /** Returns whether every record has the form that {@link #exportRecords} needs. */
+  public boolean isExportable() {
+    return periods.isEmpty() || periods.getFirst().hasPublicFingerprints();
+  }
+
+  /**
+   * Adds about {@code maxBytes} of the records after {@code position} to {@code page}, and advances
+   * {@code position}. Returns whether none remains. A record does not name its key, so all move.
+   */
+  public boolean exportRecords(
+      RecordPosition.Builder position, int maxBytes, long clockMillis, KeyPage.Builder page) {
+    page.setRequestHorizonMs(horizonMillis);
+    int remainingBytes = maxBytes;
+    for (RecordPeriod period : periods) {
+      if (period.getFirstClockMillis() < position.getFirstClockMs()) {
+        continue;
+      }
+      ByteString log = period.getBytesAfter(0);
+      int start =
+          period.getFirstClockMillis() == position.getFirstClockMs() ? position.getOffset() : 0;
+      int end = start;
+      while (end < log.size() && end - start < remainingBytes) {
+        end += RecordPeriod.getRecordBytes(log, end);
+      }
+      if (end > start) {
+        page.addRecordsBuilder()
+            .setData(log.substring(start, end))
+            .setMaxRequestTimeMs(period.getMaxRequestTimeMillis())
+            .setAgeMs(Math.max(0, clockMillis - period.getLastClockMillis()));
+      }
+      remainingBytes -= end - start;
+      position.setFirstClockMs(period.getFirstClockMillis()).setOffset(end);
+      if (end < log.size()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Adds the records of {@code page}. They keep their age, and known ones are left out, so keys
+   * that move back and forth do not multiply them.
+   */
+  public void importRecords(KeyPage page, long clockMillis) {
+    raiseHorizon(page.getRequestHorizonMs());
+    for (KeyPage.Records records : page.getRecordsList()) {
+      if (records.getAgeMs() > RETENTION_MILLIS) {
+        raiseHorizon(records.getMaxRequestTimeMs());
+        continue;
+      }
+      ByteString log = selectUnknownRecords(records.getData());
+      if (!log.isEmpty()) {
+        RecordLog.Builder header =
+            RecordLog.newBuilder()
+                .setFirstClockMs(selectFirstClockMillis(clockMillis))
+                .setLastClockMs(clockMillis - records.getAgeMs())
+                .setMaxRequestTimeMs(records.getMaxRequestTimeMs())
+                .setHasPublicFingerprints(true)
+                .setIsImported(true);
+        addPeriod(new RecordPeriod(header.build(), log));
+      }
+    }
+  }
+
+  private ByteString selectUnknownRecords(ByteString log) {
+    List<ByteString> unknownRecords = new ArrayList<>();
+    for (int offset = 0; offset < log.size(); ) {
+      ByteString record = log.substring(offset, offset + RecordPeriod.getRecordBytes(log, offset));
+      Outcome known = findOutcome(RecordPeriod.readRequest(record), /* includesImported= */ true);
+      if (known == null || known.equals(CONFLICT)) {
+        unknownRecords.add(record);
+      }
+      offset += record.size();
+    }
+    return Payloads.concatenateParts(unknownRecords);
+  }
+
+  /** A {@link RecordPosition} names a period by this time, so no two periods share one. */
+  private long selectFirstClockMillis(long clockMillis) {
+    return periods.isEmpty()
+        ? clockMillis
+        : Math.max(clockMillis, periods.getLast().getFirstClockMillis() + 1);
   }
 
   public long getMemoryBytes() {

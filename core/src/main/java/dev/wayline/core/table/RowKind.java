@@ -30,7 +30,10 @@ public enum RowKind {
   ENDED_GROUP_NAME(27),
   QUEUE(11),
   DELETED_QUEUE(12),
-  ROOT_QUEUE(13);
+  ROOT_QUEUE(13),
+  SHARD_COUNTS(60),
+  SHARD_STATE(61),
+  MOVING_ROW(62);
 
   final byte code;
 

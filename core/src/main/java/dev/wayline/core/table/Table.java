@@ -48,6 +48,7 @@ public final class Table {
   private final WorkRows work;
   private final List<RowObserver> rowObservers = new ArrayList<>(0);
   private Runnable readFailureListener = () -> {};
+  private @Nullable Consumer<RowKey> pagedRowListener;
   private long changeCount;
 
   /** Is told of each entry that a state machine stores, unless by {@link #overwritePaged}. */
@@ -73,6 +74,11 @@ public final class Table {
   public Cancellable addRowObserver(RowObserver observer) {
     rowObservers.add(observer);
     return () -> rowObservers.remove(observer);
+  }
+
+  /** {@code listener} receives the key of each paged row that a state machine stores or removes. */
+  public void setPagedRowListener(@Nullable Consumer<RowKey> listener) {
+    pagedRowListener = listener;
   }
 
   public ExpiryIndex getExpiries() {
@@ -172,14 +178,21 @@ public final class Table {
     }
     changeCount += previous == null && entry == null ? 0 : 1;
     countPayloads(previous, entry);
-    storeRow(paged, key, previous, entry);
+    storePaged(key, previous, entry);
     notifyObservers(key, previous, entry);
   }
 
   /** Replaces a paged row without reading it. No row of its kind may ever have a payload. */
   public void overwritePaged(RowKey key, @Nullable Entry entry) {
     changeCount++;
-    storeRow(paged, key, NO_ENTRY, entry);
+    storePaged(key, NO_ENTRY, entry);
+  }
+
+  private void storePaged(RowKey key, @Nullable Entry previous, @Nullable Entry entry) {
+    storeRow(paged, key, previous, entry);
+    if (pagedRowListener != null) {
+      pagedRowListener.accept(key);
+    }
   }
 
   /** Keeps a paged row's present entry available to {@link #getPinned}, until it is removed. */

@@ -11,8 +11,8 @@ import dev.wayline.core.key.KeyRow;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
+import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.Payloads;
-import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
 import dev.wayline.core.proto.Reply;
@@ -228,7 +228,7 @@ public final class KeyClient {
       return null;
     }
     Digest digest = Digests.hashText(name);
-    return RootId.forKey(root.getFormat(), digest).equals(root.getId())
+    return KeyRanges.containsHash(root.getKeyRange(), digest.high())
         ? KeyRow.toRowKey(digest)
         : null;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.ScriptedStore;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Format;
@@ -71,7 +72,7 @@ class QueueDirectoryTest implements CommandSender {
   }
 
   @Override
-  public RootId getKeyRoot(String key) {
+  public ShardMap getShardMap() {
     throw new UnsupportedOperationException();
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.QueueEntry;
@@ -18,7 +19,7 @@ class QueueRoutesTest {
   void everyPartitionHasItsOwnRootFromWhichItsIndexFollows(int shardCount, int rootPartitionCount) {
     for (int number = 0; number < 20; number++) {
       QueueRoutes routes = createRoutes("queue" + number, shardCount, rootPartitionCount);
-      for (int index = 0; index < routes.getMaxCount(); index++) {
+      for (int index = 0; index < routes.getBaseCount(); index++) {
         RootId root = routes.getRoot(index);
         assertThat(routes.getIndexIn(root)).isEqualTo(index);
         assertThat(root.kind() == RootRef.Kind.SHARD)
@@ -33,8 +34,30 @@ class QueueRoutesTest {
     QueueRoutes routes = createRoutes("queue", shardCount, rootPartitionCount);
     for (int number = 0; number < 200; number++) {
       String key = "key" + number;
-      assertThat(routes.getRoot(routes.selectIndex(routes.getMaxCount(), number, key)))
+      assertThat(routes.getRoot(routes.selectIndex(routes.getBaseCount(), number, key)))
           .isEqualTo(RootId.forKey(routes.format(), key));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "64, 0", "7, 3", "7, 256"})
+  void partitionsOfAGrownBucketHaveTheirKeysAndTheSlotsThatClientsCompute(
+      int baseCount, int rootPartitionCount) {
+    int shardCount = 4 * baseCount;
+    QueueRoutes base = createRoutes("queue", baseCount, rootPartitionCount);
+    int count = base.getMaxCount(shardCount);
+    QueueRoutes routes = base.withEntry(base.entry().toBuilder().setPartitionCount(count).build());
+
+    assertThat(routes.isInEveryShard()).isTrue();
+    for (int index = rootPartitionCount; index < count; index++) {
+      int number = routes.toPublicNumber(index);
+      assertThat(base.fromPublicNumber(number)).isEqualTo(index);
+      assertThat(base.fromPublicNumber(index)).isEqualTo(index % base.getBaseCount());
+      assertThat(routes.getRoot(index).index())
+          .isEqualTo(Math.floorMod(routes.digest().high() + number, shardCount));
+      String key = "key" + index;
+      assertThat(routes.getRoot(routes.selectIndex(count, 0, key)).index())
+          .isEqualTo(Math.floorMod(Digests.hashText(key).high(), shardCount));
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterOptions options;
   private final Path logDirectory;
   private final CoreAllocator cores;
+  private final Set<Integer> removedServers = ConcurrentHashMap.newKeySet();
   private final SimulatorGroup simulators;
   private final StoreAccess storeAccess;
   private final StoreControl storeControl;
@@ -146,6 +148,17 @@ public final class LocalCluster implements AutoCloseable {
     return index;
   }
 
+  /** Stops a server gracefully, and for good. */
+  public void removeServer(int index) {
+    removedServers.add(index);
+    stopServer(index);
+  }
+
+  /** Returns whether a server is down without having been removed. */
+  public boolean isServerMissing(int index) {
+    return !isServerRunning(index) && !removedServers.contains(index);
+  }
+
   /** Starts a server that is down, and waits until it is ready. */
   public void startServer(int index) {
     spawnServer(index);
@@ -224,7 +237,7 @@ public final class LocalCluster implements AutoCloseable {
   public void startServers() {
     List<Integer> indexes = new ArrayList<>();
     for (int index = 0; index < servers.size(); index++) {
-      if (!isServerRunning(index)) {
+      if (isServerMissing(index)) {
         spawnServer(index);
         indexes.add(index);
       }

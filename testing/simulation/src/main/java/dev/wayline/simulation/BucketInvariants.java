@@ -37,6 +37,7 @@ final class BucketInvariants implements Persistence {
 
   private final VirtualScheduler scheduler;
   private final PartitionInvariants partitions;
+  private final ShardInvariants shards;
   private final Map<String, ByteString> immutableObjects = new HashMap<>();
   private final Map<String, Set<String>> referencesByRoot = new TreeMap<>();
   private final Map<Payload, List<Row>> decodedSegments = new HashMap<>();
@@ -58,6 +59,7 @@ final class BucketInvariants implements Persistence {
 
   BucketInvariants(VirtualScheduler scheduler, Format format) {
     this.partitions = new PartitionInvariants(format);
+    this.shards = new ShardInvariants(format);
     this.scheduler = scheduler;
   }
 
@@ -113,6 +115,10 @@ final class BucketInvariants implements Persistence {
                 "Dangling reference: %s was deleted while %s references it",
                 name,
                 root));
+  }
+
+  ShardInvariants getShards() {
+    return shards;
   }
 
   List<String> listRootNames() {
@@ -212,6 +218,7 @@ final class BucketInvariants implements Persistence {
           "A server of an older release committed %s",
           name);
       partitions.verifyCommit(root, rows);
+      shards.verifyCommit(root, rows);
     } catch (CorruptObjectException e) {
       throw new VerifyException("Root " + name + " is unreadable", e);
     }

@@ -1,5 +1,7 @@
 package dev.wayline.simulation;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -14,6 +16,8 @@ import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.resharding.LoopCountRule;
+import dev.wayline.core.resharding.ShardCountRule;
 import dev.wayline.simulator.model.Body;
 import dev.wayline.simulator.model.ObjectSummary;
 import dev.wayline.simulator.model.Persistence;
@@ -30,6 +34,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** The servers, their network and their store. */
@@ -69,6 +74,7 @@ final class Cluster {
               resources,
               getMaxFeatureLevel(config.address()),
               createLocalState(config.address(), resources.getLast().loop()));
+  private Function<NodeConfig, ShardCountRule> shardCountRules = _ -> (count, _, _, _) -> count;
   private double wrongListingFraction;
   private long wallOriginMillis = WALL_ORIGIN_MILLIS;
   private long rollbackMarkerWriteCount;
@@ -77,6 +83,7 @@ final class Cluster {
   private CommitLogMode commitLogMode = CommitLogMode.UNDER_LOAD;
   private boolean createsOnIfMatch;
   private int storeEndpointCount = 1;
+  private int requestedShardCount;
 
   Cluster(VirtualScheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -282,6 +289,27 @@ final class Cluster {
     this.commitLogMode = commitLogMode;
   }
 
+  /** Makes later processes choose the shard count as in production. By default it is constant. */
+  void useShardCountRule() {
+    shardCountRules = config -> new LoopCountRule(config.limits());
+  }
+
+  /** Makes all processes aim at {@code count}, which is the format's times a power of two. */
+  void requestShardCount(int count) {
+    requestedShardCount = count;
+  }
+
+  /** Waits until the bucket has the requested count, and no key moves. */
+  void awaitShardCount(int count) {
+    requestShardCount(count);
+    ShardInvariants shards = bucket.getShards();
+    verify(
+        scheduler.runUntil(
+            () -> shards.getCounts().getCount() == count && shards.isSettled(), 600_000),
+        "No progress: the shard count does not reach %s",
+        count);
+  }
+
   int getStoreEndpointCount() {
     return storeEndpointCount;
   }
@@ -350,6 +378,12 @@ final class Cluster {
 
   WaylineNode createNode(NodeConfig config, List<Node.LoopResources> resources) {
     WaylineNode node = nodeFactory.apply(config, resources);
+    ShardCountRule rule = shardCountRules.apply(config);
+    node.setShardCountRule(
+        (count, loopCount, commandsPerSecond, nowMillis) ->
+            requestedShardCount == 0
+                ? rule.selectCount(count, loopCount, commandsPerSecond, nowMillis)
+                : Math.clamp(requestedShardCount, count / 2, 2 * count));
     serverCounters.add(node.getCounters());
     return node;
   }

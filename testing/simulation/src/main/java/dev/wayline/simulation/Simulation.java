@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +94,7 @@ final class Simulation {
             .runScenario();
         new ColdRollbackRun(new Simulation(random, scenario, traceSink)).runScenario();
       } else {
-        simulation.runRandomWorkload(isUpgrade);
+        simulation.runRandomWorkload(isUpgrade, isReshardingSeed(seed));
       }
     } catch (RuntimeException e) {
       failure = e;
@@ -105,13 +107,30 @@ final class Simulation {
     return seed % 3 != 0 ? CommitLogMode.ALWAYS : CommitLogMode.UNDER_LOAD;
   }
 
-  private void runRandomWorkload(boolean isUpgrade) {
+  private static boolean isReshardingSeed(long seed) {
+    return seed % 5 < 3;
+  }
+
+  /** Keeps changing the shard count, between the format's and 8 times that. */
+  private void requestShardCounts(BooleanSupplier isStopped) {
+    if (!isStopped.getAsBoolean()) {
+      RandomSource random = scheduler.getRandom();
+      cluster.requestShardCount(cluster.getScenario().shardCount() << random.nextInt(4));
+      scheduler.runAfterMicros(
+          1000L * random.nextInt(2_000, 20_000), () -> requestShardCounts(isStopped));
+    }
+  }
+
+  private void runRandomWorkload(boolean isUpgrade, boolean changesShardCount) {
     RandomSource random = scheduler.getRandom();
     Workload workload = new Workload(scheduler, clients);
     FaultInjector faults = new FaultInjector(scheduler, cluster, workload);
     KeyOperator keyOperator = new KeyOperator(this, workload);
     keyOperator.start();
     workload.start();
+    boolean isResharding = changesShardCount && cluster.getScenario().layout() == Layout.PACKED;
+    AtomicBoolean hasStopped = new AtomicBoolean(!isResharding);
+    requestShardCounts(hasStopped::get);
     // A result transfer that is later than its completion's reply makes a partition refuse its
     // `next`.
     cluster
@@ -133,6 +152,7 @@ final class Simulation {
               counter.name().endsWith("BYTES") ? 0 : (int) cluster.sumCounter(counter));
     }
     workload.stop();
+    hasStopped.set(true);
     cluster.getNetwork().setResultTransferDelayMillis(0);
     faults.runUntilRecovered();
     verify(scheduler.runUntil(clients::isIdle, 600_000), "No progress: calls are still open");
@@ -155,6 +175,9 @@ final class Simulation {
       new OutageRun(this).runRandomOutage();
     }
     workload.getPipelines().finishGroups(audit);
+    if (isResharding) {
+      cluster.awaitShardCount(cluster.getScenario().shardCount() << random.nextInt(2));
+    }
     // The checkpoints of the drain must be read before they expire.
     drainAndReadKeys(workload.getKeys(), workload.getQueues());
     keyOperator.awaitExpiry(Set.of());

@@ -52,7 +52,11 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(Layout layout, int serverCount, Consumer<Cluster> prepareCluster) {
-    simulation = Simulations.createSimulation(layout, serverCount, prepareCluster);
+    this(Simulations.createSimulation(layout, serverCount, prepareCluster));
+  }
+
+  ScriptedCluster(Simulation simulation) {
+    this.simulation = simulation;
     scheduler = simulation.scheduler;
     cluster = simulation.cluster;
     clients = simulation.clients;

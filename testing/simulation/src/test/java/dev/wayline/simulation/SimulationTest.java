@@ -30,6 +30,7 @@ final class SimulationTest {
           Counter.DEQUEUE_REDIRECTS,
           Counter.MOVED_MESSAGES,
           Counter.SPREAD_RUNS,
+          Counter.FINISHED_KEY_MOVES,
           Counter.SAME_ROOT_TASKS);
 
   @Test

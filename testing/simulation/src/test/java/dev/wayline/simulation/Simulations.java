@@ -22,12 +22,17 @@ final class Simulations {
   /** {@code prepareCluster} runs before the servers start. */
   static Simulation createSimulation(
       Layout layout, int serverCount, Consumer<Cluster> prepareCluster) {
+    return createSimulation(layout, serverCount, NodeConfig.DEFAULT_SHARD_COUNT, prepareCluster);
+  }
+
+  static Simulation createSimulation(
+      Layout layout, int serverCount, int shardCount, Consumer<Cluster> prepareCluster) {
     return new Simulation(
         new VirtualScheduler(new RandomSource(1), null, null),
         new Scenario(
             layout,
             serverCount,
-            NodeConfig.DEFAULT_SHARD_COUNT,
+            shardCount,
             Profile.S3_STANDARD,
             TagKind.MD5,
             true,

@@ -18,11 +18,11 @@ import dev.wayline.core.expiry.Outage;
 import dev.wayline.core.expiry.OutageTracker;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.PeerTransport;
 import dev.wayline.core.port.WarmUp;
-import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.Heartbeat.StoreStatus;
 import dev.wayline.core.proto.Members.Member;
@@ -65,6 +65,7 @@ public final class Membership {
   private final OutageTracker outages;
   private final PlacementPlanner planner;
   private final SlotLoads slotLoads;
+  private final ShardMap shardMap;
   private final WeightController weights;
   private View view = View.EMPTY;
   private @Nullable Outage outage;
@@ -116,7 +117,7 @@ public final class Membership {
   public Membership(
       Storage storage,
       List<Loop> loops,
-      Format format,
+      ShardMap shardMap,
       PeerTransport transport,
       SlotLoads slotLoads,
       WarmUp warmUp,
@@ -134,7 +135,7 @@ public final class Membership {
     this.probes = new LoopProbes(loop, loops);
     this.heartbeats =
         new HeartbeatExchange(
-            storage, self, format.getBucketId(), transport, probes, new ViewGossip());
+            storage, self, shardMap.getFormat().getBucketId(), transport, probes, new ViewGossip());
     this.peers = heartbeats.getPeers();
     this.registry =
         new MemberRegistry(
@@ -152,7 +153,8 @@ public final class Membership {
     this.isolationDetector = new StoreIsolationDetector(storeMonitor, peers);
     this.latencyMonitor = new LatencyMonitor(loop, probes, storage.counters());
     this.outages = new OutageTracker(loop);
-    this.planner = new PlacementPlanner(address, format);
+    this.planner = new PlacementPlanner(address, shardMap);
+    this.shardMap = shardMap;
     this.slotLoads = slotLoads;
     this.weights = new WeightController(warmUp);
     this.loopCount = loops.size();
@@ -260,18 +262,20 @@ public final class Membership {
   }
 
   private void updateTable() {
-    slotLoads.countTick(loop.getMonotonicMillis());
-    planner.countTick(
-        loop.getRandom(),
-        () -> {
-          List<Heartbeat> owners = new ArrayList<>(listOwningPeers());
-          owners.add(new ViewGossip().describeServer(null).build());
-          return owners;
-        });
+    slotLoads.countTick(loop.getMonotonicMillis(), this::listOwnerHeartbeats);
+    planner.countTick(loop.getRandom(), this::listOwnerHeartbeats);
     if (planner.hasMovedSlots()) {
       logger.info("{} swaps slots between loops, because their loads differ", address);
+    }
+    if (planner.hasMovedSlots() || planner.hasNewSlotCount()) {
       updateView();
     }
+  }
+
+  private List<Heartbeat> listOwnerHeartbeats() {
+    List<Heartbeat> owners = new ArrayList<>(listOwningPeers());
+    owners.add(new ViewGossip().describeServer(null).build());
+    return owners;
   }
 
   private void advancePhase() {
@@ -421,6 +425,7 @@ public final class Membership {
           : request.getTableVersion() < heartbeat.getTableVersion()) {
         heartbeat.setTable(planner.getTable());
       }
+      shardMap.findChangedCounts().ifPresent(heartbeat::setShardCounts);
       clocksWriter.describeState(heartbeat, request);
       return heartbeat;
     }
@@ -452,7 +457,9 @@ public final class Membership {
         heartbeats.sendHeartbeats(/* hasChanged= */ true);
       }
       long reachableProcessId = peer.isReachable() ? heartbeat.getProcessId() : 0;
+      shardMap.updateCounts(heartbeat.getShardCounts());
       if (planner.acceptTable(heartbeat.getTable())
+          || planner.hasNewSlotCount()
           || reachableProcessId != view.getProcessId(peer.address)
           || heartbeat.getWeight() != previous.getWeight()
           || heartbeat.getOwning() != previous.getOwning()) {

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.wayline.api.v1.RoutingTable;
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.proto.Format;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.SlotTable;
 import java.util.Arrays;
@@ -34,11 +34,14 @@ public final class Placement {
     this.loopIndexes = loopIndexes;
   }
 
-  static int getSlotCount(Format format) {
-    return format.getShardCount() > 0 ? format.getShardCount() : DEFAULT_SLOT_COUNT;
+  static int getSlotCount(ShardMap shardMap) {
+    return shardMap.getUsedCount() > 0 ? shardMap.getUsedCount() : DEFAULT_SLOT_COUNT;
   }
 
-  /** Balances {@code table}, which may be empty, over the sorted {@code owners}. */
+  /**
+   * Balances {@code table}, which may be empty, over the sorted {@code owners}. If it has fewer
+   * slots, each new one starts with the slot whose keys it takes.
+   */
   static Placement fromTable(SlotTable table, int slotCount, List<Owner> owners) {
     if (owners.isEmpty()) {
       return EMPTY;
@@ -46,8 +49,10 @@ public final class Placement {
     List<String> addresses = owners.stream().map(Owner::address).toList();
     int[] newIndexes = table.getAddressesList().stream().mapToInt(addresses::indexOf).toArray();
     int[] tableOwners = fillArray(slotCount, SlotBalancer.UNASSIGNED);
-    if (table.getAddressIndexesCount() == slotCount) {
-      Arrays.setAll(tableOwners, slot -> newIndexes[table.getAddressIndexes(slot)]);
+    int tableSlotCount = table.getAddressIndexesCount();
+    if (tableSlotCount > 0) {
+      Arrays.setAll(
+          tableOwners, slot -> newIndexes[table.getAddressIndexes(slot % tableSlotCount)]);
     }
     int[] ownerIndexes = tableOwners.clone();
     int[] ownerWeights = owners.stream().mapToInt(Owner::weight).toArray();
@@ -59,7 +64,7 @@ public final class Placement {
         loopIndexes,
         slot ->
             ownerIndexes[slot] == tableOwners[slot]
-                ? table.getLoopIndexes(slot)
+                ? table.getLoopIndexes(slot % tableSlotCount)
                 : SlotBalancer.UNASSIGNED);
     Placement placement = new Placement(owners, ownerIndexes, loopIndexes);
     IntStream.range(0, owners.size()).forEach(placement::balanceLoops);

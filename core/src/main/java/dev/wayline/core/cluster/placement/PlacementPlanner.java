@@ -1,7 +1,7 @@
 package dev.wayline.core.cluster.placement;
 
 import com.google.common.collect.Lists;
-import dev.wayline.core.proto.Format;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.SlotLoadReport;
@@ -35,16 +35,18 @@ public final class PlacementPlanner {
   private static final int TIE_BIT_COUNT = 28;
 
   private final String address;
-  private final int slotCount;
+  private final ShardMap shardMap;
+  private int slotCount;
   private SlotTable table = SlotTable.getDefaultInstance();
   private Placement placement = Placement.EMPTY;
   private boolean hasNewTable;
   private boolean hasMovedSlots;
   private int stableTickCount;
 
-  public PlacementPlanner(String address, Format format) {
+  public PlacementPlanner(String address, ShardMap shardMap) {
     this.address = address;
-    this.slotCount = Placement.getSlotCount(format);
+    this.shardMap = shardMap;
+    this.slotCount = Placement.getSlotCount(shardMap);
   }
 
   public SlotTable getTable() {
@@ -61,8 +63,13 @@ public final class PlacementPlanner {
     return true;
   }
 
+  public boolean hasNewSlotCount() {
+    return slotCount != Placement.getSlotCount(shardMap);
+  }
+
   public Placement planPlacement(List<Owner> owners) {
-    if (hasNewTable || !owners.equals(placement.getOwners())) {
+    if (hasNewTable || hasNewSlotCount() || !owners.equals(placement.getOwners())) {
+      slotCount = Placement.getSlotCount(shardMap);
       placement = Placement.fromTable(table, slotCount, owners);
       hasNewTable = false;
       stableTickCount = 0;
@@ -108,7 +115,7 @@ public final class PlacementPlanner {
     for (Heartbeat heartbeat : heartbeats) {
       SlotLoadReport report = heartbeat.getSlotLoads();
       for (int index = 0; index < report.getSlotsCount(); index++) {
-        slotLoads[report.getSlots(index)] += report.getCommandsPerSecond(index);
+        slotLoads[report.getSlots(index) % slotCount] += report.getCommandsPerSecond(index);
       }
     }
     return placement.balanceLoads(slotLoads);

@@ -1,9 +1,12 @@
 package dev.wayline.core.cluster.placement;
 
 import dev.wayline.core.objectstore.RootId;
-import dev.wayline.core.proto.Format;
+import dev.wayline.core.objectstore.ShardMap;
+import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.SlotLoadReport;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Supplier;
 
 /**
  * Measures the commands a second of each slot's shards and partitions on this server. Key roots do
@@ -12,20 +15,25 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 public final class SlotLoads {
   static final int PERIOD_TICK_COUNT = 10;
 
+  private final ShardMap shardMap;
   private final AtomicIntegerArray commandCounts;
+  private volatile long clusterCommandsPerSecond;
   private SlotLoadReport report = SlotLoadReport.getDefaultInstance();
   private long periodStartMillis;
   private long tickCount;
 
-  public SlotLoads(Format format) {
-    commandCounts = new AtomicIntegerArray(Placement.getSlotCount(format));
+  public SlotLoads(ShardMap shardMap) {
+    this.shardMap = shardMap;
+    commandCounts =
+        new AtomicIntegerArray(
+            Math.max(Placement.getSlotCount(shardMap), ShardMap.MAX_SHARD_COUNT));
   }
 
   /** Thread-safe. */
   public void recordCommand(RootId root) {
     if (!root.isSingleKey()) {
       commandCounts.incrementAndGet(
-          Math.floorMod(Placement.getSlotHash(root), commandCounts.length()));
+          Math.floorMod(Placement.getSlotHash(root), Placement.getSlotCount(shardMap)));
     }
   }
 
@@ -34,7 +42,13 @@ public final class SlotLoads {
     return report;
   }
 
-  public void countTick(long nowMillis) {
+  /** Returns the load of all slots on all servers. Thread-safe. */
+  public long getClusterCommandsPerSecond() {
+    return clusterCommandsPerSecond;
+  }
+
+  /** {@code heartbeats} supplies those of all owners. */
+  public void countTick(long nowMillis, Supplier<List<Heartbeat>> heartbeats) {
     if (tickCount++ % PERIOD_TICK_COUNT != 0) {
       return;
     }
@@ -48,5 +62,10 @@ public final class SlotLoads {
     }
     report = loads.build();
     periodStartMillis = nowMillis;
+    clusterCommandsPerSecond =
+        heartbeats.get().stream()
+            .flatMap(heartbeat -> heartbeat.getSlotLoads().getCommandsPerSecondList().stream())
+            .mapToLong(Integer::longValue)
+            .sum();
   }
 }

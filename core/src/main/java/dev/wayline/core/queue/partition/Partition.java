@@ -110,10 +110,12 @@ public final class Partition extends SubqueueContext implements HostPartition {
 
   /** Returns the number of partitions that must have no message for a dequeue to be empty. */
   public int getSearchIndexLimit() {
-    // A pending index limit can be from before a change of layout.
+    PendingIndexLimit pending = getState().getPendingIndexLimit();
+    // One from before a restore can be for another layout.
+    int maxLimit =
+        pending.getVersion() > root.getNumberFloor() ? Integer.MAX_VALUE : routes.getBaseCount();
     return Math.max(
-        getQueue().getPartitionIndexLimit(),
-        Math.min(getState().getPendingIndexLimit().getPartitionIndexLimit(), routes.getMaxCount()));
+        getQueue().getPartitionIndexLimit(), Math.min(pending.getPartitionIndexLimit(), maxLimit));
   }
 
   /** Returns whether the partition may store a new message. */

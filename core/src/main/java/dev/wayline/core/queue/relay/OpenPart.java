@@ -23,6 +23,7 @@ final class OpenPart {
       String queue,
       int partition,
       boolean isInShard,
+      int shardTier,
       long channel,
       boolean isMove) {
     // The generated methods are method handle chains, which the server's inlining limits leave
@@ -39,6 +40,7 @@ final class OpenPart {
           && queue.equals(address.queue)
           && partition == address.partition
           && isInShard == address.isInShard
+          && shardTier == address.shardTier
           && channel == address.channel
           && isMove == address.isMove;
     }
@@ -59,6 +61,7 @@ final class OpenPart {
         .setQueue(address.queue)
         .setPartition(address.partition)
         .setInShard(address.isInShard)
+        .setShardTier(address.shardTier)
         .setChannel(address.channel)
         .setSourceQueue(address.sourceQueue)
         .setIsMove(address.isMove)

@@ -147,6 +147,7 @@ public final class Outbox {
         routes.entry().getName(),
         partitionIndex,
         routes.isInShard(partitionIndex),
+        routes.getShardTier(partitionIndex),
         sender.selectChannel(routes, partitionIndex, isOrdered),
         isMove);
   }

@@ -80,7 +80,8 @@ final class RelaySender {
     for (OutgoingPart part : parts) {
       Outgoing header = part.header;
       PartitionRef partition =
-          getRoutes(part).getPartition(header.getPartition(), header.getInShard());
+          getRoutes(part)
+              .getPartition(header.getPartition(), header.getInShard(), header.getShardTier());
       Destination destination =
           new Destination(RootId.forPartition(root.getFormat(), partition), header.getChannel());
       RelayQueue queue = queues.computeIfAbsent(destination, RelayQueue::new);

@@ -94,7 +94,13 @@ public final class QueueSizer {
         loads,
         factor,
         partition.getLimits().partitionWorkPerSecond(),
-        root.getTopology().getLoopCount());
+        root.getTopology().getLoopCount(),
+        getMaxCount());
+  }
+
+  private int getMaxCount() {
+    int shardCount = root.getTopology().getShardMap().getCounts().getTargetCount();
+    return partition.getRoutes().getMaxCount(shardCount);
   }
 
   /** Grows a queue of one partition without ticks, each of which waits for a saturated loop. */
@@ -155,7 +161,8 @@ public final class QueueSizer {
       newCount = highestRecentCount;
       startLowPeriod();
     }
-    return newCount;
+    // A shard that loses its keys would serve each task across roots.
+    return Math.min(newCount, getMaxCount());
   }
 
   private void setPartitionCount(int newCount) {

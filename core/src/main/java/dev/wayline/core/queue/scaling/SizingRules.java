@@ -57,7 +57,8 @@ public final class SizingRules {
       List<PartitionLoad> loads,
       double factor,
       int workPerPartition,
-      int loopCount) {
+      int loopCount,
+      int maxCount) {
     if (QueueRoutes.hasOnePartition(routes.entry().getSettings())) {
       return 1;
     }
@@ -68,13 +69,13 @@ public final class SizingRules {
     // Without a backlog, a few consumers would spend their time moving between the shards.
     boolean hasManyConsumers =
         sum.applyAsDouble(load -> load.getIdleConsumerCount() + load.getDequeuesPerSecond())
-            >= MIN_CONSUMERS_PER_SHARD * routes.getMaxCount();
+            >= MIN_CONSUMERS_PER_SHARD * maxCount;
     double tasksPerSecond =
         Math.max(
             backlogTasks / DRAIN_SECONDS,
             hasManyConsumers ? sum.applyAsDouble(PartitionLoad::getTasksPerSecond) : 0);
     if (routes.isPacked() && tasksPerSecond >= SPREAD_TASK_FRACTION * workPerPartition) {
-      return routes.getMaxCount();
+      return maxCount;
     }
 
     int count = routes.entry().getPartitionCount();
@@ -98,7 +99,7 @@ public final class SizingRules {
     return Math.clamp(
         countForBacklog > 1 ? Math.max(count, usefulCount) : usefulCount,
         routes.getMinCount(),
-        routes.getMaxCount());
+        maxCount);
   }
 
   /** Returns whether a backlog differs so much from {@code assumed} that the count may change. */

@@ -81,6 +81,6 @@ class SizingRulesTest {
                 .setSettings(QueueSettings.newBuilder().setPartitions(minimum))
                 .setPartitionCount(presentCount)
                 .build());
-    return SizingRules.computeCount(routes, List.of(load), 1, 6000, 12);
+    return SizingRules.computeCount(routes, List.of(load), 1, 6000, 12, routes.getBaseCount());
   }
 }

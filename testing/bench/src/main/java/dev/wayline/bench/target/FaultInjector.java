@@ -77,6 +77,7 @@ final class FaultInjector {
       case KILL_ALL_SERVERS ->
           applyFor(duration, cluster::killServersAndDropWrites, this::spawnServers);
       case ADD_SERVER -> cluster.addServer();
+      case EXTRA_SERVER -> runExtraServer(duration);
       case ROLLING_RESTART -> runRollingRestart(duration);
     }
   }
@@ -92,6 +93,16 @@ final class FaultInjector {
     inject.run();
     Uninterruptibles.sleepUninterruptibly(duration);
     undo.run();
+  }
+
+  private void runExtraServer(Duration duration) {
+    long startNanos = System.nanoTime();
+    int server = cluster.addServer();
+    Uninterruptibles.sleepUninterruptibly(duration.minusNanos(System.nanoTime() - startNanos));
+    // One that has exited by itself counts as a crash.
+    if (cluster.isServerRunning(server)) {
+      cluster.removeServer(server);
+    }
   }
 
   /** Spreads the restarts evenly over {@code duration}, but never has two servers down. */

@@ -207,7 +207,7 @@ public final class LocalTarget implements Target {
   private void restartServers(Profile profile, Faults faults) {
     // Every fault has been undone by now, so a server that is down has exited by itself.
     for (int server = 0; server < cluster.getServerCount(); server++) {
-      crashedServerCount += cluster.isServerRunning(server) ? 0 : 1;
+      crashedServerCount += cluster.isServerMissing(server) ? 1 : 0;
     }
     cluster.killServers();
     if (options.usesSimulator()) {

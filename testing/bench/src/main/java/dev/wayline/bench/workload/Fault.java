@@ -18,6 +18,7 @@ public record Fault(int atSecond, Kind kind, @OptionalField int durationSeconds)
     STORE_THROTTLE,
     CLOCK_JUMP,
     ADD_SERVER,
+    EXTRA_SERVER,
     ROLLING_RESTART,
     SLOW_SERVER,
     HALF_SPEED_SERVER,

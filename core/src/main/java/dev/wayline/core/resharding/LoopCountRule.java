@@ -1,0 +1,46 @@
+package dev.wayline.core.resharding;
+
+import dev.wayline.core.port.CoreLimits;
+
+/**
+ * Gives each loop of a busy cluster 2 to 5 shards. With fewer, the loops' loads would differ by a
+ * factor of 2 or more. With more, each task queue would send more and smaller relays.
+ */
+public final class LoopCountRule implements ShardCountRule {
+  private static final int MIN_SHARDS_PER_LOOP = 2;
+  private static final int MAX_SHARDS_PER_LOOP = 5;
+
+  /** After a longer gap, another server may have decided, or keys have moved. */
+  private static final long MAX_INTERVAL_MILLIS = 5000;
+
+  private final long minCommandsPerShard;
+  private final long growthDelayMillis;
+  private final long shrinkDelayMillis;
+  private int proposedCount;
+  private long proposalMillis;
+  private long lastCallMillis;
+
+  /** The defaults are 300 commands a second, 10 s and 2 minutes. */
+  public LoopCountRule(CoreLimits limits) {
+    minCommandsPerShard = limits.partitionWorkPerSecond() / 20;
+    growthDelayMillis = limits.shrinkDelayMillis() / 6;
+    shrinkDelayMillis = 2L * limits.shrinkDelayMillis();
+  }
+
+  @Override
+  public int selectCount(int count, int loopCount, long commandsPerSecond, long nowMillis) {
+    int neededCount = count;
+    if (count < MIN_SHARDS_PER_LOOP * loopCount) {
+      neededCount = commandsPerSecond >= minCommandsPerShard * count ? 2 * count : count;
+    } else if (count > MAX_SHARDS_PER_LOOP * loopCount) {
+      neededCount = count / 2;
+    }
+    if (neededCount != proposedCount || nowMillis - lastCallMillis > MAX_INTERVAL_MILLIS) {
+      proposedCount = neededCount;
+      proposalMillis = nowMillis;
+    }
+    lastCallMillis = nowMillis;
+    long delayMillis = neededCount > count ? growthDelayMillis : shrinkDelayMillis;
+    return nowMillis - proposalMillis >= delayMillis ? neededCount : count;
+  }
+}

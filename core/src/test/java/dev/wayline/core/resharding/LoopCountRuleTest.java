@@ -1,0 +1,34 @@
+package dev.wayline.core.resharding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wayline.core.port.CoreLimits;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LoopCountRuleTest {
+  @ParameterizedTest
+  @CsvSource({
+    // The count, the loops, the commands a second, the seconds, and the expected count.
+    "64, 32, 1000000, 600, 64",
+    "64, 36, 20000, 9, 64",
+    "64, 36, 20000, 10, 128",
+    "64, 400, 19000, 600, 64",
+    "128, 96, 700000, 10, 256",
+    "256, 96, 700000, 600, 256",
+    "512, 400, 3000000, 10, 1024",
+    "256, 96, 0, 600, 256",
+    "128, 28, 0, 600, 128",
+    "128, 24, 40000, 119, 128",
+    "128, 24, 40000, 120, 64"
+  })
+  void selectsCount(int count, int loopCount, long commandRate, int seconds, int expectedCount) {
+    ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
+    int selectedCount = count;
+    for (int second = 0; second <= seconds; second++) {
+      selectedCount = rule.selectCount(count, loopCount, commandRate, 1000L * second);
+    }
+
+    assertThat(selectedCount).isEqualTo(expectedCount);
+  }
+}
