@@ -8,14 +8,19 @@ import dev.wayline.api.v1.AttemptRecord;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.Request;
+import dev.wayline.client.Reply;
 import dev.wayline.client.WorkQueue;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -49,20 +54,32 @@ final class MessageLister {
   /** Prints a table, or a line of JSON, for about every 1,000 messages. */
   void printMessages(ClientCommand command, WorkQueue queue)
       throws IOException, InterruptedException {
-    Deque<String> states = new ArrayDeque<>(selectStates());
     checkArgument(maxCount >= 0, "--max-messages is %s; it must not be negative", maxCount);
-    ListMessagesRequest.Builder request = ListMessagesRequest.newBuilder();
-    Optional.ofNullable(group).ifPresent(request::setGroup);
-    Optional.ofNullable(key).ifPresent(request::setKey);
     long remainingCount = maxCount == 0 ? Long.MAX_VALUE : maxCount;
+    // Each state's first page takes three store writes in turn, so they are all requested at once.
+    Map<String, CompletableFuture<Reply>> firstPagesByState = new HashMap<>();
+    Deque<String> states = new ArrayDeque<>(selectStates());
+    for (String state : states) {
+      Request request =
+          Request.newBuilder()
+              .setListMessages(createRequest(queue, state, remainingCount, ""))
+              .build();
+      firstPagesByState.put(state, command.getClient().getExchangeClient().send(request));
+    }
     ListMessagesResponse.Builder unprinted = ListMessagesResponse.newBuilder();
     boolean isDone = false;
     while (!isDone) {
-      request
-          .setState(states.element())
-          .setPageSize((int) Math.min(remainingCount, Limits.MAX_MESSAGE_PAGE_SIZE))
-          .setPageToken(unprinted.getNextPageToken());
-      ListMessagesResponse page = queue.listMessages(request.build()).getOrThrow();
+      CompletableFuture<Reply> firstPage = firstPagesByState.remove(states.element());
+      ListMessagesResponse page =
+          firstPage == null ? null : firstPage.join().toOutcome().getOrThrow().getListMessages();
+      if (page == null || page.getMessagesCount() > remainingCount) {
+        page =
+            queue
+                .listMessages(
+                    createRequest(
+                        queue, states.element(), remainingCount, unprinted.getNextPageToken()))
+                .getOrThrow();
+      }
       unprinted.addAllMessages(page.getMessagesList()).setNextPageToken(page.getNextPageToken());
       remainingCount -= page.getMessagesCount();
       if (page.getNextPageToken().isEmpty()) {
@@ -101,6 +118,19 @@ final class MessageLister {
 
   static String formatError(String error) {
     return Ascii.truncate(error.lines().findFirst().orElse(""), MAX_ERROR_LENGTH, "...");
+  }
+
+  private ListMessagesRequest createRequest(
+      WorkQueue queue, String state, long remainingCount, String pageToken) {
+    ListMessagesRequest.Builder request =
+        ListMessagesRequest.newBuilder()
+            .setQueue(queue.getName())
+            .setState(state)
+            .setPageSize((int) Math.min(remainingCount, Limits.MAX_MESSAGE_PAGE_SIZE))
+            .setPageToken(pageToken);
+    Optional.ofNullable(group).ifPresent(request::setGroup);
+    Optional.ofNullable(key).ifPresent(request::setKey);
+    return request.build();
   }
 
   private List<String> selectStates() {

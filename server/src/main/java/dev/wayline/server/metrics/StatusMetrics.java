@@ -1,7 +1,6 @@
 package dev.wayline.server.metrics;
 
 import dev.wayline.api.v1.GetQueueResponse;
-import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.ServerStatus;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -10,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -111,10 +111,13 @@ final class StatusMetrics {
             .name("wayline_group_age_seconds")
             .help(
                 "Age of up to 50 open or closed groups: those with dead letters, then the oldest.");
-    for (GroupDescription group : status.getGroupsList()) {
-      ages.dataPoint(
-          createPoint(Labels.of("group", group.getStatus().getGroup()), group.getAgeMs() / 1e3));
-    }
+    // Two loops can report a root that has just moved, and a repeated label would fail the scrape.
+    Map<String, Long> ageMillisByGroup = new HashMap<>();
+    status
+        .getGroupsList()
+        .forEach(group -> ageMillisByGroup.put(group.getStatus().getGroup(), group.getAgeMs()));
+    ageMillisByGroup.forEach(
+        (group, millis) -> ages.dataPoint(createPoint(Labels.of("group", group), millis / 1e3)));
     return List.of(pauses.build(), failures.build(), ages.build());
   }
 

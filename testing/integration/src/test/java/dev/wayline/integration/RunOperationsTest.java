@@ -69,6 +69,14 @@ class RunOperationsTest extends CliFixture {
 
     shell.runScript(
         """
+        wayline queue enqueue parse first --key regions/north --delay 1d
+        wayline queue enqueue parse second --key regions/north --delay 2d
+        wayline queue messages parse --key regions/north --max-messages 2 --json |
+          jq -e '[.messages[].state] == ["dead", "delayed"]'
+        """);
+
+    shell.runScript(
+        """
         wayline queue pause parse --reason INC-42
         wayline group redrive sales/monday --json | jq -e '.pending_count == "1"'
         wayline queue list parse | grep INC-42
