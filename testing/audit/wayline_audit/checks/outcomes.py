@@ -31,6 +31,7 @@ RECOMPUTED_FIELDS = (
     "next",
     "partition_count",
     "is_congested",
+    "is_cancelled",
     "idle_partition",
     "owner_hint",
     *COUNT_FIELDS,
