@@ -32,6 +32,16 @@ The mark on the lease is asynchronous, so a renewal can miss a cancel during a f
 The widest gap was the CLI's `queue messages --group` or `--key`, which read five states in turn. With 10 messages in `packed` they took 1,399 and 1,414 ms, against 394 ms for `cluster status`.
 With the five first pages requested at once they took 1,067 and 1,580 ms, against 950 ms. That one run of 3 calls was on busier cores, so only the differences compare: about 1,010 ms before, and 117 and 630 ms after.
 
+The job cycle, before and after the whole change: `peak.json` in `packed` at a tenth of its size, on three servers of one core, for 20 s after 35 s. The two ran side by side, and swapped their cores for the second pair.
+
+| | Before (42d6ae95) | After (3fdb8681) | Change of the mean |
+|---|--:|--:|--:|
+| Server CPU ms a cycle | 1.218, 1.229 | 1.254, 1.234 | +1.7% |
+| The loops' computing, in cores | 0.399, 0.402 | 0.403, 0.397 | 0.0% |
+| Bytes written a cycle | 22,245, 22,272 | 22,318, 22,568 | +0.8% |
+
+The first pair alone is +3.0%. The JIT compilers took almost half of the CPU time and differ by more than the totals do, so two pairs do not prove the bound of 2%. A third pair did not end in time, and `objects` was not measured.
+
 ## What was wrong
 
 - Follow-ups first inherited `traceparent` by default. An existing test showed that 0.4.0 documents the opposite, so it needs an injector.
