@@ -362,3 +362,32 @@ def test_head_and_body_of_a_small_request_are_sent_together(fake, fake_client, m
     fake_client.get_queue("jobs").purge()
 
     assert any(part.startswith(b"POST ") and part.endswith(b"}") for part in sent_parts)
+
+
+@pytest.mark.parametrize(("latency", "expected_timeout"), [(0.1, 1), (0.5, 2), (2, 3)])
+def test_ack_leaves_a_frozen_server_early_once(
+    fake, queue, clock, monkeypatch, latency, expected_timeout
+):
+    timeouts = []
+    send_request = wayline._transport.Endpoint.send_request
+
+    def record_timeout(endpoint, method, target, headers, chunks, timeout):
+        if target.endswith("/ack"):
+            timeouts.append(timeout)
+            clock.now += latency
+        # The fake's latency depends on the machine's load.
+        return send_request(endpoint, method, target, headers, chunks, 30)
+
+    def send_ack(*replies):
+        fake.set_replies("ack", *replies, {})
+        timeouts.clear()
+        queue._caller.call_json(_caller.Request("POST", "/ack", is_resumable=True))
+        return timeouts[0]
+
+    monkeypatch.setattr(wayline._transport.Endpoint, "send_request", record_timeout)
+    assert send_ack() == 3
+    for _ in range(5):
+        send_ack()
+
+    assert send_ack(DISCONNECT) == pytest.approx(expected_timeout)
+    assert send_ack() == 3

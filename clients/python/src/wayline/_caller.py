@@ -37,6 +37,10 @@ MAX_RETRY_DURATION = DEDUPLICATION_WINDOW / 2
 # within which a working server answers.
 FIRST_ATTEMPT_TIMEOUT = 3.0
 MAX_ATTEMPT_TIMEOUT = 12.0
+# HTTP/1.1 has no ping, so a completion or ack that takes far longer than usual must stand for one.
+_MIN_SUSPICION_TIMEOUT = 1.0
+_SUSPICION_LATENCY_FACTOR = 4
+_MAX_SUSPICION_BYTES = 64 << 10
 # A proxy that accepts a whole body at once hides its progress, so retries allow for this rate.
 _MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 
@@ -164,6 +168,7 @@ class Caller:
         self._router = HintRouter(self._endpoints)
         self._budget = RetryBudget()
         self._enqueue_windows = EnqueueWindows()
+        self._peak_latency = FIRST_ATTEMPT_TIMEOUT
 
     def close(self) -> None:
         self.is_closed = True
@@ -314,10 +319,15 @@ class Caller:
                 body_size = int(headers.get("Content-Length", 0))
                 chunks = _stop_at_deadline(chunks, settle_by, request.check_abort)
                 timeout = max(min(wait + attempt_timeout, deadline - sent_at), _FIRST_BACKOFF)
+                ends_job = request.is_resumable and request.method == "POST" and not wait
+                if ends_job and attempt_count == 1 and body_size <= _MAX_SUSPICION_BYTES:
+                    timeout = min(timeout, self._compute_suspicion_timeout())
                 with endpoint.send_request(
                     request.method, target, headers, chunks, timeout
                 ) as reply:
                     result = read_response(reply)
+                if ends_job:
+                    self._peak_latency = max(read_clock() - sent_at, self._peak_latency / 2)
                 self._certificate_refusal_count = 0
                 if isinstance(result, dict):
                     self._router.record_response(request.path, endpoint, result)
@@ -429,6 +439,13 @@ class Caller:
                 raise AttemptError(UnavailableError(message, "UNAVAILABLE"))
             self._cluster_clock.record_sample(time_ms, sent_at)
         return time_ms
+
+    def _compute_suspicion_timeout(self) -> float:
+        """Is short at most once in a cooldown, so that an overload causes few reconnections."""
+        cutoff = read_clock() - FAILURE_COOLDOWN
+        if len(self._endpoints) == 1 or any(other.failed_at > cutoff for other in self._endpoints):
+            return math.inf
+        return max(_MIN_SUSPICION_TIMEOUT, _SUSPICION_LATENCY_FACTOR * self._peak_latency)
 
     def _choose_endpoint(self) -> Endpoint:
         """Returns the first endpoint without a recent failure, else the least recently failed."""
