@@ -137,9 +137,17 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
   /** Load that makes this server slow would make the next owner slow too. */
   private boolean hasMoreLoad() {
     return own.getWrittenBytesPerTick()
-            > getPeerMedian(Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES
+            > getFullShareMedian(Health::getWrittenBytesPerTick) * 3 / 2 + WRITTEN_MARGIN_BYTES
         || own.getCommandsPerTick()
-            > getPeerMedian(Health::getCommandsPerTick) * 3 / 2 + COMMAND_MARGIN;
+            > getFullShareMedian(Health::getCommandsPerTick) * 3 / 2 + COMMAND_MARGIN;
+  }
+
+  /** Omits the peers that are still taking their roots, because any server has more load. */
+  private long getFullShareMedian(ToLongFunction<Health> field) {
+    int maxWeight = peers.stream().mapToInt(Heartbeat::getWeight).max().orElse(0);
+    return new HealthComparison(
+            own, peers.stream().filter(peer -> peer.getWeight() == maxWeight).toList())
+        .getPeerMedian(field);
   }
 
   private long getPeerMedian(ToLongFunction<Health> field) {

@@ -245,6 +245,17 @@ final class WeightControllerTest {
   }
 
   @Test
+  void distantServerGivesUpItsRootsWhileAPeerIsReturning() {
+    joinIdleCluster();
+    Heartbeat returning = createPeer(createHealth(10, 0, 500)).toBuilder().setWeight(2).build();
+
+    runSeconds(
+        1, BUSY.toBuilder().setRoundTripMs(250).build(), List.of(returning, createPeer(BUSY)));
+
+    assertThat(controller.getWeight()).isZero();
+  }
+
+  @Test
   void clientsLeaveAnIdleServerAtOnce() {
     joinIdleCluster();
     controller.startLeaving(8, createPeers(IDLE));
