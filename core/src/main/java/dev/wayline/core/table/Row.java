@@ -15,7 +15,6 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Row {
   static final int KEY_OFFSET = Short.BYTES;
+
+  /** From this size, {@link #getEncoded} refers to an inline payload instead of copying it. */
+  private static final int MIN_SHARED_BYTES = 256;
 
   private static final Entry TOMBSTONE = Entry.newBuilder().setTombstone(true).build();
   private static final byte[] ENCODED_TOMBSTONE = TOMBSTONE.toByteArray();
@@ -41,6 +43,8 @@ public final class Row {
 
   private int offset;
 
+  private @Nullable ByteString encoded;
+
   public Row(RowKey key, Entry entry) {
     this.key = key;
     this.entry = entry;
@@ -48,8 +52,8 @@ public final class Row {
     isTombstone = entry.hasTombstone();
   }
 
-  Row(ByteString encoded) {
-    this(encoded.toByteArray(), 0, encoded.size());
+  Row(ByteString stored) {
+    this(stored.toByteArray(), 0, stored.size());
   }
 
   Row(byte[] array, int offset, int size) {
@@ -135,12 +139,10 @@ public final class Row {
   }
 
   ByteString getEncoded() {
-    if (array == null) {
-      byte[] encoded = new byte[size];
-      writeTo(encoded, 0);
-      array = encoded;
+    if (encoded == null) {
+      encoded = array == null && canSharePayload() ? encodeWithSharedPayload() : encodeInArray();
     }
-    return UnsafeByteOperations.unsafeWrap(array, offset, size);
+    return encoded;
   }
 
   void writeTo(byte[] target, int targetOffset) {
@@ -148,15 +150,55 @@ public final class Row {
       System.arraycopy(array, offset, target, targetOffset, size);
       return;
     }
-    ByteBuffer.wrap(target, targetOffset, size).putShort((short) key.bytes.length).put(key.bytes);
     try {
-      getEntry()
-          .writeTo(
-              CodedOutputStream.newInstance(
-                  target, targetOffset + getEntryOffset(), size - getEntryOffset()));
+      getEntry().writeTo(writeKey(target, targetOffset, size));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private ByteString encodeInArray() {
+    if (array == null) {
+      byte[] bytes = new byte[size];
+      writeTo(bytes, 0);
+      array = bytes;
+    }
+    return UnsafeByteOperations.unsafeWrap(array, offset, size);
+  }
+
+  private boolean canSharePayload() {
+    Payload payload = getEntry().getPayload();
+    return payload.getData().size() >= MIN_SHARED_BYTES
+        && payload.getSerializedSize()
+            == CodedOutputStream.computeBytesSize(Payload.DATA_FIELD_NUMBER, payload.getData());
+  }
+
+  /** Puts the payload's data last, which a parser accepts, so that it needs no copy. */
+  private ByteString encodeWithSharedPayload() {
+    Payload payload = getEntry().getPayload();
+    ByteString data = payload.getData();
+    byte[] head = new byte[size - data.size()];
+    CodedOutputStream output = writeKey(head, 0, head.length);
+    try {
+      getEntry().toBuilder().clearPayload().build().writeTo(output);
+      output.writeTag(Entry.PAYLOAD_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      output.writeUInt32NoTag(payload.getSerializedSize());
+      output.writeTag(Payload.DATA_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      output.writeUInt32NoTag(data.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    output.checkNoSpaceLeft();
+    return UnsafeByteOperations.unsafeWrap(head).concat(data);
+  }
+
+  /** Returns the output for the rest of {@code byteCount} bytes. */
+  private CodedOutputStream writeKey(byte[] target, int targetOffset, int byteCount) {
+    target[targetOffset] = (byte) (key.bytes.length >> Byte.SIZE);
+    target[targetOffset + 1] = (byte) key.bytes.length;
+    System.arraycopy(key.bytes, 0, target, targetOffset + KEY_OFFSET, key.bytes.length);
+    return CodedOutputStream.newInstance(
+        target, targetOffset + getEntryOffset(), byteCount - getEntryOffset());
   }
 
   private int getEntryOffset() {
