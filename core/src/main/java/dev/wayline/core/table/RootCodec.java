@@ -91,7 +91,10 @@ public final class RootCodec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ObjectRepair.storeFingerprint(body);
+    // A delta is repaired with its log entry, which has a fingerprint of its own.
+    if (!version.hasDelta()) {
+      ObjectRepair.storeFingerprint(body);
+    }
   }
 
   private static int getChecksumOffset(byte[] body, RootVersionOrBuilder version) {
