@@ -2,6 +2,7 @@ package dev.wayline.core.objectstore;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.core.proto.Payload;
@@ -20,8 +21,7 @@ final class ObjectCache {
   private static final int PAGE_BYTES = 1024;
   private static final int RANGE_OVERHEAD_BYTES = 128;
 
-  private final SequencedMap<Long, List<CachedRange>> objects =
-      new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Long, CachedObject> objects = new LinkedHashMap<>(16, 0.75f, true);
   private final List<byte[]> freePages = new ArrayList<>();
   private final long capacityBytes;
   private long usedBytes;
@@ -30,6 +30,31 @@ final class ObjectCache {
   private record CachedRange(int start, int end, List<byte[]> pages) {
     long getUsedBytes() {
       return (long) pages.size() * PAGE_BYTES + RANGE_OVERHEAD_BYTES;
+    }
+  }
+
+  /** An object can have hundreds of ranges, so a search reads only their bounds. */
+  private static final class CachedObject {
+    final List<CachedRange> ranges = new ArrayList<>(1);
+
+    /** The start and the end of each range. */
+    private int[] bounds = new int[2];
+
+    void addRange(CachedRange range) {
+      int index = 2 * ranges.size();
+      bounds = Ints.ensureCapacity(bounds, index + 2, index);
+      bounds[index] = range.start;
+      bounds[index + 1] = range.end;
+      ranges.add(range);
+    }
+
+    @Nullable CachedRange findRange(int start, int end) {
+      for (int index = 0; index < ranges.size(); index++) {
+        if (start >= bounds[2 * index] && end <= bounds[2 * index + 1]) {
+          return ranges.get(index);
+        }
+      }
+      return null;
     }
   }
 
@@ -74,7 +99,7 @@ final class ObjectCache {
       pages.add(page);
     }
     CachedRange range = new CachedRange(offset, offset + data.size(), pages);
-    objects.computeIfAbsent(nonce, _ -> new ArrayList<>(1)).add(range);
+    objects.computeIfAbsent(nonce, _ -> new CachedObject()).addRange(range);
     usedBytes += range.getUsedBytes();
     while (usedBytes > capacityBytes) {
       removeObject(requireNonNull(objects.firstEntry()).getKey());
@@ -82,9 +107,9 @@ final class ObjectCache {
   }
 
   void removeObject(long nonce) {
-    List<CachedRange> ranges = objects.remove(nonce);
-    if (ranges != null) {
-      for (CachedRange range : ranges) {
+    CachedObject object = objects.remove(nonce);
+    if (object != null) {
+      for (CachedRange range : object.ranges) {
         usedBytes -= range.getUsedBytes();
         freePages.addAll(range.pages);
       }
@@ -92,12 +117,9 @@ final class ObjectCache {
   }
 
   private @Nullable CachedRange findRange(Payload payload) {
-    for (CachedRange range : objects.getOrDefault(payload.getObject().getNonce(), List.of())) {
-      if (payload.getOffset() >= range.start
-          && payload.getOffset() + payload.getLength() <= range.end) {
-        return range;
-      }
-    }
-    return null;
+    CachedObject object = objects.get(payload.getObject().getNonce());
+    return object == null
+        ? null
+        : object.findRange(payload.getOffset(), payload.getOffset() + payload.getLength());
   }
 }

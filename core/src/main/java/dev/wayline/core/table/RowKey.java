@@ -63,12 +63,16 @@ public final class RowKey implements Comparable<RowKey> {
   }
 
   public RowKey withLong(long value) {
-    return new RowKey(extendBy(Long.BYTES).putLong(value).array());
+    byte[] extended = Arrays.copyOf(bytes, bytes.length + Long.BYTES);
+    LONGS.set(extended, bytes.length, value);
+    return new RowKey(extended);
   }
 
   public RowKey withDigest(Digest digest) {
-    return new RowKey(
-        extendBy(2 * Long.BYTES).putLong(digest.high()).putLong(digest.low()).array());
+    byte[] extended = Arrays.copyOf(bytes, bytes.length + 2 * Long.BYTES);
+    LONGS.set(extended, bytes.length, digest.high());
+    LONGS.set(extended, bytes.length + Long.BYTES, digest.low());
+    return new RowKey(extended);
   }
 
   public RowKey withBytes(ByteString suffix) {

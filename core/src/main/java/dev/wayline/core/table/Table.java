@@ -292,7 +292,11 @@ public final class Table {
   }
 
   /** Checks the inline rows, and the cached blocks if {@code entry} references an object. */
+  @SuppressWarnings("ReferenceEquality") // An equal entry may be that of another key.
   private boolean mayBeCurrent(RowKey key, @Nullable Entry entry) {
+    if (entry != null && entry == paged.lastFoundEntry) {
+      return true;
+    }
     if (entry != null && entry.getPayload().hasObject()) {
       return new TreeReader(fetcher, paged).mayHaveEntry(key, entry);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.StoredLayer;
 import dev.wayline.core.proto.StoredTree;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class Tree {
   private final MemoryAccount memory;
   private final boolean isPaged;
   private long inlineBytes;
+
+  /** The result of the last lookup, until any row or layer changes. */
+  @Nullable Entry lastFoundEntry;
 
   /** Null unless the root commits through a log. */
   private @Nullable Changes changes;
@@ -131,6 +135,7 @@ final class Tree {
 
   /** Stores a row or a tombstone. {@code isReplacement} says whether its key had an entry. */
   void putRow(Row row, boolean isReplacement) {
+    lastFoundEntry = null;
     InlineRow inline = inlineRows.get(row.getKey());
     if (inline == null) {
       inline = new InlineRow(row, isReplacement);
@@ -237,6 +242,7 @@ final class Tree {
   }
 
   void removeInline(Row row) {
+    lastFoundEntry = null;
     InlineRow removed = requireNonNull(inlineRows.remove(row.getKey()));
     if (changes != null && !removed.isNew) {
       changes.removedKeys.add(UnsafeByteOperations.unsafeWrap(row.getKey().bytes));
@@ -291,6 +297,7 @@ final class Tree {
 
   /** Replaces adjacent layers with {@code merged}; without any, that becomes the newest layer. */
   void replaceLayers(List<Layer> replaced, StoredLayer merged) {
+    lastFoundEntry = null;
     int start = replaced.isEmpty() ? layers.size() : layers.indexOf(replaced.getFirst());
     layers.subList(start, start + replaced.size()).clear();
     if (changes != null) {

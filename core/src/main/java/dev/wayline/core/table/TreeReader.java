@@ -70,7 +70,10 @@ public final class TreeReader {
         break;
       }
     }
-    return row == null || row.isTombstone() ? Optional.empty() : Optional.of(row.getEntry());
+    Entry entry = row == null || row.isTombstone() ? null : row.getEntry();
+    // After a miss, a newer layer may have the key.
+    tree.lastFoundEntry = misses.isEmpty() ? entry : null;
+    return Optional.ofNullable(entry);
   }
 
   /** Returns false if the rows in memory show that {@code key} does not have {@code entry}. */

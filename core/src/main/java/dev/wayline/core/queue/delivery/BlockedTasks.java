@@ -62,6 +62,9 @@ public final class BlockedTasks {
   private final Consumer<SubqueueCursor> onUnreadable;
   private final Map<String, BusyKey> keysByName = new HashMap<>();
 
+  /** Those with subqueues. Most busy keys only have a task in flight. */
+  private final Set<BusyKey> waitingKeys = new LinkedHashSet<>(0);
+
   /** The {@code CHECKING} keys, which delay the lower priorities. */
   private final PriorityQueues<BusyKey> firstChecks = new PriorityQueues<>();
 
@@ -439,6 +442,7 @@ public final class BlockedTasks {
   }
 
   private KeySubqueues openSubqueues(BusyKey key, BlockedKey stored) {
+    waitingKeys.add(key);
     key.subqueues =
         new KeySubqueues(
             partition,
@@ -456,6 +460,7 @@ public final class BlockedTasks {
   private void closeSubqueues(BusyKey key) {
     key.getSubqueues().close();
     key.subqueues = null;
+    waitingKeys.remove(key);
     changedNames.add(key.name);
     if (key.state != State.LOCKED) {
       setState(key, State.FREE);
@@ -485,9 +490,7 @@ public final class BlockedTasks {
   }
 
   private List<BusyKey> listWaitingKeys() {
-    return messageCount == 0
-        ? List.of()
-        : keysByName.values().stream().filter(key -> key.subqueues != null).toList();
+    return List.copyOf(waitingKeys);
   }
 
   private RowKey getPrefix() {
