@@ -40,6 +40,7 @@ from ._models import (
 from ._multi_queue_worker import Worker
 from ._queue import Queue
 from ._retry import PermanentError, RetryPolicy
+from ._schedule import Schedule
 from ._task import Task
 
 __all__ = [
@@ -79,6 +80,7 @@ __all__ = [
     "QueueStatus",
     "Refusal",
     "RetryPolicy",
+    "Schedule",
     "State",
     "StateInfo",
     "Task",

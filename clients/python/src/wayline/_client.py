@@ -5,6 +5,7 @@ import socket
 import ssl
 import warnings
 from collections.abc import Iterable, Iterator
+from datetime import date, datetime
 from typing import Any
 
 from . import _state
@@ -35,11 +36,13 @@ from ._protocol import (
     Json,
     compute_expiry,
     compute_wait_ms,
+    encode_bytes,
     encode_duration,
     encode_ttl,
 )
 from ._queue import Queue
 from ._renewer import Renewer
+from ._schedule import Schedule, parse_schedule, parse_time
 from ._settings import read_flag, resolve_addresses, resolve_bearer_token, resolve_tls
 from ._tracing import TraceInjector
 from ._transport import Endpoint, TlsSessions
@@ -203,6 +206,44 @@ class Client:
     def delete_key_policy(self, prefix: str) -> None:
         """Raises `NotFoundError` unless a policy has exactly this `prefix`."""
         self._caller.call_json(Request("DELETE", "/v1/key-policies", {"prefix": prefix}))
+
+    def put_schedule(
+        self,
+        name: str,
+        *,
+        cron: str,
+        time_zone: str,
+        queue: str,
+        key: str | None = None,
+        body: bytes = b"",
+    ) -> datetime:
+        """Creates or replaces a schedule, and returns its next occurrence.
+
+        Each occurrence enqueues one task with `key`, by default `name`.
+        """
+        fields = {
+            "schedule": name,
+            "cron": cron,
+            "time_zone": time_zone,
+            "queue": queue,
+            "key": name if key is None else key,
+            "body": encode_bytes(body),
+        }
+        response = self._caller.call_json(Request("PUT", "/v1/schedules", fields))
+        return parse_time(response["next_time_ms"])
+
+    def list_schedules(self) -> list[Schedule]:
+        response = self._caller.call_json(Request("GET", "/v1/schedules"))
+        return list(map(parse_schedule, response.get("schedules", ())))
+
+    def backfill_schedule(self, name: str, first_date: date, last_date: date) -> int:
+        """Enqueues the past occurrences on these dates and between them, and returns the count."""
+        fields = {"schedule": name, "first_date": str(first_date), "last_date": str(last_date)}
+        response = self._caller.call_json(Request("POST", "/v1/schedules/backfill", fields))
+        return int(response.get("task_count", 0))
+
+    def delete_schedule(self, name: str) -> None:
+        self._caller.call_json(Request("DELETE", "/v1/schedules", {"schedule": name}))
 
     def get_queue(self, name: str) -> Queue:
         """Returns a handle for the queue `name`, without a request."""

@@ -170,6 +170,10 @@ class Client(Wrapper[_client.Client]):
     put_key_policy = wrap_method(_client.Client.put_key_policy)
     list_key_policies = wrap_method(_client.Client.list_key_policies)
     delete_key_policy = wrap_method(_client.Client.delete_key_policy)
+    put_schedule = wrap_method(_client.Client.put_schedule)
+    list_schedules = wrap_method(_client.Client.list_schedules)
+    backfill_schedule = wrap_method(_client.Client.backfill_schedule)
+    delete_schedule = wrap_method(_client.Client.delete_schedule)
     list_queues = wrap_method(_client.Client.list_queues)
     get_cluster_status = wrap_method(_client.Client.get_cluster_status)
 

@@ -97,7 +97,10 @@ final class LayoutConversion {
 
     Iterators.filter(
             catalog.scanRows(catalog.version().getResident()),
-            row -> row.getEntry().hasKeyPolicies() || row.getEntry().hasRetentionClockMs())
+            row ->
+                row.getEntry().hasKeyPolicies()
+                    || row.getEntry().hasRetentionClockMs()
+                    || row.getEntry().hasSchedule())
         .forEachRemaining(row -> addRow(RootId.CATALOG, row, true, catalog));
     catalog
         .scanRows(catalog.version().getPaged())
@@ -198,7 +201,7 @@ final class LayoutConversion {
             case KEY -> !HistoryRules.isVersionRow(row.getKey());
             // The names are rebuilt, and the new generation's numbers are above every floor.
             case KEY_NAME, KEY_SCAN, NAME_LOG, NAME_SOURCES, KEY_FLOOR -> false;
-            case KEY_POLICIES, RETENTION_CLOCK -> false;
+            case KEY_POLICIES, RETENTION_CLOCK, SCHEDULE -> false;
             // The new bucket has its format's count, and no backup has keys in transit.
             case SHARD_COUNTS, SHARD_STATE, MOVING_ROW -> false;
             case PARTITION, DELIVERY, BLOCKED_KEY, SUBQUEUE -> true;

@@ -44,6 +44,7 @@ public final class Main {
           "key-policy",
           "queue",
           "group",
+          "schedule",
           "work",
           "cluster",
           "dev",
@@ -167,6 +168,7 @@ public final class Main {
       case "key-policy" -> KeyPolicyCommand.class;
       case "queue" -> QueueCommand.class;
       case "group" -> GroupCommand.class;
+      case "schedule" -> ScheduleCommand.class;
       case "work" -> WorkCommand.class;
       case "cluster" -> ClusterCommand.class;
       case "dev" -> DevCommand.class;

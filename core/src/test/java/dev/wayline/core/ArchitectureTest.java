@@ -48,7 +48,27 @@ class ArchitectureTest {
         .callMethod(Math.class, "random")
         .orShould()
         .dependOnClassesThat()
-        .haveNameMatching("java\\.time\\..*|java\\..*Random|java\\.util\\.(UUID|Date|Calendar)")
+        .haveNameMatching("java\\..*Random|java\\.util\\.(UUID|Date|Calendar)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlySchedulesUseTheCalendarAndNoneItsClock() {
+    noClasses()
+        .that()
+        .doNotHaveSimpleName("Occurrences")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.time..", "com.cronutils..")
+        .check(CLASSES);
+    noClasses()
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the system's clock or time zone",
+                access ->
+                    access.getTargetOwner().getPackageName().startsWith("java.time")
+                        && access.getName().matches("now|system.*|tick.*|dateNow")))
         .check(CLASSES);
   }
 

@@ -57,12 +57,16 @@ class AuthorizationTest {
       ImmutableSet.of(
           "list_queues",
           "list_key_policies",
+          "list_schedules",
           "get_cluster_status",
           "get_cluster_time",
           "get_routing_table");
   private static final ImmutableSet<String> ADMIN_OPERATIONS =
       ImmutableSet.of(
           "revoke",
+          "put_schedule",
+          "backfill_schedule",
+          "delete_schedule",
           "put_key_policy",
           "delete_key_policy",
           "configure_queue",
@@ -258,6 +262,26 @@ class AuthorizationTest {
   }
 
   @Test
+  void scheduleListingOmitsNamesOutOfScopeAndAReadersContents() throws Exception {
+    Response schedules =
+        TextFormat.parse(
+            """
+            list_schedules {
+              schedules {schedule: 'hidden' queue: 'queue-a'}
+              schedules {schedule: 'queue-b' queue: 'hidden'}
+              schedules {schedule: 'queue-c' queue: 'queue-a' key: 'secret'}
+            }""",
+            Response.class);
+    server.node.responder = _ -> schedules;
+
+    assertThat(server.callHttp("GET /v1/schedules", "", formatHeader("read")).getText())
+        .contains("queue-c")
+        .doesNotContain("hidden", "secret");
+    assertThat(server.callHttp("GET /v1/schedules", "", formatHeader("write")).getText())
+        .contains("secret");
+  }
+
+  @Test
   void keyListingAndPoliciesOmitNamesOutOfScope() throws Exception {
     assertThat(server.callHttp("GET /v1/keys", "", formatHeader("read")).status()).isEqualTo(200);
     assertThat(server.node.requests.remove().getListKeys().getPrefix()).isEqualTo("key/");
@@ -374,13 +398,13 @@ class AuthorizationTest {
     JsonObject fields =
         JsonParser.parseString(JsonFormat.printer().print(message)).getAsJsonObject();
     String methodAndUri = route;
-    if (fields.has("queue")) {
+    if (route.contains("{queue}")) {
       methodAndUri =
           route.replace("{queue}", URLEncoder.encode(fields.remove("queue").getAsString(), UTF_8));
     } else if (fields.has("group")) {
       methodAndUri =
           route.replace("{group}", URLEncoder.encode(fields.remove("group").getAsString(), UTF_8));
-    } else if (fields.has("key")) {
+    } else if (fields.has("key") && !fields.has("schedule")) {
       methodAndUri +=
           "?key="
               + fields.remove("key").getAsString()
@@ -414,6 +438,8 @@ class AuthorizationTest {
             "queue",
             queue,
             "group",
+            queue,
+            "schedule",
             queue,
             "token",
             1L,

@@ -3,9 +3,12 @@ package dev.wayline.client;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.BackfillScheduleRequest;
 import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.DeleteKeyPolicyRequest;
 import dev.wayline.api.v1.DeleteKeyPolicyResponse;
+import dev.wayline.api.v1.DeleteScheduleRequest;
+import dev.wayline.api.v1.DeleteScheduleResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
@@ -19,13 +22,16 @@ import dev.wayline.api.v1.ListKeysRequest;
 import dev.wayline.api.v1.ListKeysResponse;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
+import dev.wayline.api.v1.ListSchedulesRequest;
 import dev.wayline.api.v1.ListStateVersionsRequest;
 import dev.wayline.api.v1.PutKeyPolicyRequest;
+import dev.wayline.api.v1.PutScheduleRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.RevokeRequest;
 import dev.wayline.api.v1.RevokeResponse;
+import dev.wayline.api.v1.Schedule;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.StateVersion;
 import java.io.IOException;
@@ -39,6 +45,8 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -261,6 +269,36 @@ public final class WaylineClient implements AutoCloseable {
     DeleteKeyPolicyRequest.Builder request = DeleteKeyPolicyRequest.newBuilder().setPrefix(prefix);
     return call(Request.newBuilder().setDeleteKeyPolicy(request).build())
         .map(Response::getDeleteKeyPolicy);
+  }
+
+  /** Creates or replaces a schedule, and returns the time of its next occurrence. */
+  public Outcome<Instant> putSchedule(PutScheduleRequest request) throws InterruptedException {
+    return call(Request.newBuilder().setPutSchedule(request).build())
+        .map(response -> Instant.ofEpochMilli(response.getPutSchedule().getNextTimeMs()));
+  }
+
+  public Outcome<List<Schedule>> listSchedules() throws InterruptedException {
+    ListSchedulesRequest request = ListSchedulesRequest.getDefaultInstance();
+    return call(Request.newBuilder().setListSchedules(request).build())
+        .map(response -> response.getListSchedules().getSchedulesList());
+  }
+
+  /** Enqueues the past occurrences on these dates and between them, and returns their count. */
+  public Outcome<Integer> backfillSchedule(String name, LocalDate firstDate, LocalDate lastDate)
+      throws InterruptedException {
+    BackfillScheduleRequest.Builder request =
+        BackfillScheduleRequest.newBuilder()
+            .setSchedule(name)
+            .setFirstDate(firstDate.toString())
+            .setLastDate(lastDate.toString());
+    return call(Request.newBuilder().setBackfillSchedule(request).build())
+        .map(response -> response.getBackfillSchedule().getTaskCount());
+  }
+
+  public Outcome<DeleteScheduleResponse> deleteSchedule(String name) throws InterruptedException {
+    DeleteScheduleRequest.Builder request = DeleteScheduleRequest.newBuilder().setSchedule(name);
+    return call(Request.newBuilder().setDeleteSchedule(request).build())
+        .map(Response::getDeleteSchedule);
   }
 
   /** Returns a handle, without a call. A consumer should keep it: it remembers its partition. */

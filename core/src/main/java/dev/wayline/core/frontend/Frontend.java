@@ -88,6 +88,13 @@ public final class Frontend {
         case LIST_KEY_POLICIES -> PolicyOperations.listPolicies(clientRequest);
         case DELETE_KEY_POLICY ->
             PolicyOperations.deletePolicy(clientRequest, request.getDeleteKeyPolicy());
+        case PUT_SCHEDULE ->
+            ScheduleOperations.putSchedule(clientRequest, request.getPutSchedule());
+        case LIST_SCHEDULES -> ScheduleOperations.listSchedules(clientRequest);
+        case BACKFILL_SCHEDULE ->
+            ScheduleOperations.backfillSchedule(clientRequest, request.getBackfillSchedule());
+        case DELETE_SCHEDULE ->
+            ScheduleOperations.deleteSchedule(clientRequest, request.getDeleteSchedule());
         case ENQUEUE -> enqueue.enqueueMessages(clientRequest, request.getEnqueue());
         case DEQUEUE -> dequeue.dequeueMessages(clientRequest, request.getDequeue());
         case COMPLETE -> complete.completeTask(clientRequest, request.getComplete());

@@ -38,6 +38,7 @@ import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.MachineFactory;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
+import dev.wayline.core.schedule.ScheduleMachine;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.TaskKeys;
@@ -118,8 +119,10 @@ final class RootMachines implements MachineFactory {
         }
         case CATALOG -> {
           entities.put(Entity.KEY_POLICIES, new PolicyMachine(root));
-          // It has no partition, and uses their outbox for its groups' follow-ups.
+          // It has no partition, and uses their outbox for its groups' and schedules' tasks.
           addQueueEntities(new NameLog(root, sender));
+          Partitions outbox = (Partitions) getEntity(Entity.PARTITION);
+          entities.put(Entity.SCHEDULES, new ScheduleMachine(root, directory, outbox));
           entities.put(Entity.CATALOG, new CatalogMachine(root, sender, announcedQueues));
         }
         case KEY, UNRECOGNIZED -> {}

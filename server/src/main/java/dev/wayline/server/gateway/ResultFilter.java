@@ -37,6 +37,7 @@ final class ResultFilter implements Consumer<Response> {
             || request.hasListGroups()
             || request.hasDescribeGroup()
             || request.hasListKeyPolicies()
+            || request.hasListSchedules()
             || request.hasGetClusterStatus()
         ? new ResultFilter(service, caller, request, callback)
         : callback;
@@ -57,6 +58,9 @@ final class ResultFilter implements Consumer<Response> {
     } else if (response.hasListKeyPolicies()) {
       var policies = Authorization.filterPolicies(caller, response.getListKeyPolicies());
       callback.accept(Response.newBuilder().setListKeyPolicies(policies).build());
+    } else if (response.hasListSchedules()) {
+      var schedules = Authorization.filterSchedules(caller, response.getListSchedules());
+      callback.accept(Response.newBuilder().setListSchedules(schedules).build());
     } else if (response.hasGetClusterStatus()) {
       ClusterStatus status = Authorization.filterStatus(caller, response.getGetClusterStatus());
       callback.accept(Response.newBuilder().setGetClusterStatus(status).build());

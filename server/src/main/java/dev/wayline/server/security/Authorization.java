@@ -15,8 +15,10 @@ import dev.wayline.api.v1.KeyPolicy;
 import dev.wayline.api.v1.ListKeyPoliciesResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
+import dev.wayline.api.v1.ListSchedulesResponse;
 import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.PutKeyPolicyRequest;
+import dev.wayline.api.v1.Schedule;
 import dev.wayline.api.v1.ServerStatus;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,8 +29,8 @@ public final class Authorization {
 
   /**
    * Throws unless {@code caller} has {@code required} on every field named {@code key}, {@code
-   * queue} or {@code group} in {@code request}, at any depth. That includes a task's key, because a
-   * task gives its key's lease and state to its consumer.
+   * queue}, {@code group} or {@code schedule} in {@code request}, at any depth. That includes a
+   * task's key, because a task gives its key's lease and state to its consumer.
    */
   public static void checkRequest(Principal caller, Rights required, Message request)
       throws RefusedException {
@@ -134,6 +136,21 @@ public final class Authorization {
         .build();
   }
 
+  /** Only a caller that could dequeue a schedule's tasks gets their key and body. */
+  public static ListSchedulesResponse filterSchedules(
+      Principal caller, ListSchedulesResponse response) {
+    ListSchedulesResponse.Builder filtered = ListSchedulesResponse.newBuilder();
+    for (Schedule schedule : response.getSchedulesList()) {
+      if (caller.coversQueue(schedule.getSchedule()) && caller.coversQueue(schedule.getQueue())) {
+        filtered.addSchedules(
+            caller.rights().compareTo(Rights.WRITE) >= 0
+                ? schedule
+                : schedule.toBuilder().clearKey().clearBody().build());
+      }
+    }
+    return filtered.build();
+  }
+
   private static void checkNames(
       Principal caller, Rights required, Message message, boolean isNested)
       throws RefusedException {
@@ -152,10 +169,10 @@ public final class Authorization {
         } else if (message.hasField(field)) {
           checkNames(caller, required, (Message) message.getField(field), true);
         }
-      } else if (field.getName().equals("queue")) {
+      } else if (field.getName().equals("queue") || field.getName().equals("schedule")) {
         String queue = (String) message.getField(field);
         if (!hasRights || !caller.coversQueue(queue)) {
-          throw createDenial(caller, required, "queue", queue);
+          throw createDenial(caller, required, field.getName(), queue);
         }
       } else if (field.getName().equals("group")) {
         String group = (String) message.getField(field);
@@ -188,6 +205,6 @@ public final class Authorization {
                 required,
                 kind,
                 RefusedException.abbreviateText(name),
-                kind.equals("group") ? "queue" : kind));
+                kind.equals("key") ? kind : "queue"));
   }
 }
