@@ -160,6 +160,8 @@ On the whole fleet, one run each, the log took 0.64 against 0.74 ms of CPU time 
 **A dead writer's fences must stay.** Under stale reads only a conditional write tells a paused writer of a takeover, and its create fails only while the fence exists.
 They grow with the servers' starts, like the markers. A `backup` or `recover` of crashed servers adds 32 for each log: its first version trusted the 404s beyond the fence, and lost the later writes in the test.
 
+A log that is no longer needed now closes only with no entry in flight. Such an entry stayed until the sweep, which failed a test in 3 of 4 schedules.
+
 A hole is still worse than CAS in one way. A shard with a delta in it loses what was acknowledged after the rollback, if its server crashes before the next checkpoint; CAS would have refused those calls.
 If the server survives, it loses nothing, unlike CAS. A server's search for a hole trusts 404s, so stale reads of all the later entries hide it.
 
@@ -189,7 +191,6 @@ With the log, a general overload left one loop's lag at 130 ms, just below the l
 ## What remains
 
 - In one saturated run, about 40% of the replies came by CAS, so logs seem to close under overload. The model, at 60% of a loop's time, closed none.
-- `CommitLogTest.logStaysShortAndLeavesNothingOnceTheLoadEnds` fails in 3 of 4 other schedules. In one, two entries remained, probably in flight at the close, which leaves them to the sweep.
 - One audit of 100 s with 22 faults found no violation. A long one, the fleet's recovery time and its cost after these changes are not measured. A rolling upgrade from 0.4.0 passed, but its report does not show whether a log opened.
 - The exhaustive model has no hole.
 

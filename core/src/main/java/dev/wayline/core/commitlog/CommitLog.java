@@ -132,6 +132,10 @@ public final class CommitLog {
     return isClosed;
   }
 
+  boolean hasEntryInFlight() {
+    return !pendingEntries.isEmpty();
+  }
+
   boolean hasFailedFirstEntry() {
     return isClosed && nextIndex > 0 && acknowledgedCount == 0;
   }

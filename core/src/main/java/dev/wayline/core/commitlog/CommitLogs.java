@@ -86,7 +86,8 @@ public final class CommitLogs {
     boolean needsLog = needsLog();
     committedShards.clear();
     periodCommitMillis = 0;
-    if (log != null && (!needsLog || log.isClosed())) {
+    // An entry in flight would stay until the next sweep, and its replies would wait for a CAS.
+    if (log != null && ((!needsLog && !log.hasEntryInFlight()) || log.isClosed())) {
       log.close();
       if (log.hasFailedFirstEntry()) {
         nextOpenMillis = loop.getMonotonicMillis() + BACKOFF_MILLIS;

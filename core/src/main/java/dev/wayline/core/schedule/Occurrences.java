@@ -67,7 +67,8 @@ public final class Occurrences {
   long findNext(long timeMillis) {
     // In UTC the library sees no change of the clocks, so the rules for those are the ones here.
     Optional<ZonedDateTime> match =
-        localTimes.nextExecution(toZonedTime(timeMillis).withZoneSameLocal(ZoneOffset.UTC).withNano(0));
+        localTimes.nextExecution(
+            toZonedTime(timeMillis).withZoneSameLocal(ZoneOffset.UTC).withNano(0));
     for (; match.isPresent(); match = localTimes.nextExecution(match.get())) {
       long occurrenceMillis = toMillis(match.get().toLocalDateTime());
       if (occurrenceMillis > timeMillis) {

@@ -155,7 +155,9 @@ public final class ScheduleMachine implements StateMachine {
             Math.min(schedule.getNextTimeMs(), root.getClusterTimeMillis()));
     List<NewMessage> tasks = new ArrayList<>();
     long startMillis = occurrences.getStartOfDayMillis(dates.getFirstEpochDay());
-    for (long timeMillis = occurrences.findNext(startMillis - 1); timeMillis < endMillis; timeMillis = occurrences.findNext(timeMillis)) {
+    for (long timeMillis = occurrences.findNext(startMillis - 1);
+        timeMillis < endMillis;
+        timeMillis = occurrences.findNext(timeMillis)) {
       if (tasks.size() == Limits.MAX_BACKFILL_COUNT) {
         return Outcomes.createRefusal(FailureCode.TOO_LARGE);
       }

@@ -38,6 +38,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders write checkpoints without a pause, so that the shards commit through logs. */
 final class CommitLogTest {
@@ -99,6 +101,23 @@ final class CommitLogTest {
     assertThat(listLogObjects().size())
         .isLessThan((int) script.cluster.sumCounter(Counter.LOG_ENTRIES) / 3);
     stopLoadAndVerifyValues();
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(listLogObjects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100, 150, 200, 250, 300})
+  void logThatClosesUnderALightLoadLeavesNoEntry(int pauseMillis) {
+    startLoad(1);
+    isWriting = false;
+    script.measureMillisUntil(() -> writerCount == 0);
+    script.cluster.setWriteDelayMillis(300);
+
+    for (int index = 0; index < 20; index++) {
+      acquireKey("idle key " + index);
+      script.scheduler.runForMillis(pauseMillis);
+    }
     script.scheduler.runForMillis(10_000);
 
     assertThat(listLogObjects()).isEmpty();
