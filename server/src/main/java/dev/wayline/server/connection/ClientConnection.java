@@ -31,7 +31,6 @@ public final class ClientConnection {
   private final ConnectionManager manager;
   private final Channel channel;
   final long openedMillis;
- public Object[] hot = {}; public Object[] warm = {};
   private final long retirementMillis;
   private final float shedThreshold = ThreadLocalRandom.current().nextFloat();
   private final List<Runnable> inputDiscarders = new ArrayList<>(3);

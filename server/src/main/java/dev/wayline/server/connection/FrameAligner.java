@@ -12,7 +12,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 public abstract class FrameAligner extends ChannelInboundHandlerAdapter {
   private final InputAccount account;
   private final int headerBytes;
- private final ClientConnection connection;
   private ByteBuf partialFrame = Unpooled.EMPTY_BUFFER;
   private boolean isDiscarding;
 
@@ -20,7 +19,6 @@ public abstract class FrameAligner extends ChannelInboundHandlerAdapter {
   protected FrameAligner(ClientConnection connection, int headerBytes) {
     this.account = new InputAccount(connection, this::discardInput);
     this.headerBytes = headerBytes;
- this.connection = connection;
   }
 
   /** Returns the size of the frame that starts with {@code header}, or throws if it is illegal. */
@@ -36,10 +34,6 @@ public abstract class FrameAligner extends ChannelInboundHandlerAdapter {
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     ByteBuf input = (ByteBuf) message;
-    int mode = headerBytes == 5 && connection.hot.length > 0 ? java.util.concurrent.ThreadLocalRandom.current().nextInt(3) : -1;
-    long start = mode < 0 ? 0 : System.nanoTime();
-    if (mode == 1) Probe.touch(connection.hot);
-    if (mode == 2) Probe.touch(connection.warm);
     try {
       while (input.isReadable() && !isDiscarding) {
         readFrame(context, input);
@@ -50,7 +44,6 @@ public abstract class FrameAligner extends ChannelInboundHandlerAdapter {
     } finally {
       input.release();
       account.setBytes(partialFrame.capacity() + getRetainedBytes());
-      if (mode >= 0) Probe.record(4 + mode, start);
     }
   }
 

@@ -207,23 +207,8 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   }
 
   private void flushResponses() {
-    int mode = java.util.concurrent.ThreadLocalRandom.current().nextInt(3);
-    long start = System.nanoTime();
-    var client = stream.connection.client;
-    if (mode == 1) dev.wayline.server.connection.Probe.touch(client.hot);
-    if (mode == 2) dev.wayline.server.connection.Probe.touch(client.warm);
     isFlushScheduled = false;
     sendBatch();
-    dev.wayline.server.connection.Probe.record(mode, start);
-    if (client.hot.length == 0) {
-      client.hot = dev.wayline.server.connection.Probe.collect(this);
-      var list = new java.util.ArrayList<Object>();
-      var channel = client.getChannel();
-      java.util.Collections.addAll(list, this, stream, stream.connection, stream.sendBuffer, decoder, credentials, channel, channel.unsafe(), channel.pipeline(), channel.config(), stream.connection.encoder, stream.connection.encoder.flowController(), stream.connection.encoder.connection(), stream.connection.encoder.connection().connectionStream(), stream.connection.encoder.connection().local(), stream.connection.encoder.connection().remote(), stream.connection.encoder.connection().local().flowController());
-      if (channel.unsafe().outboundBuffer() != null) list.add(channel.unsafe().outboundBuffer());
-      channel.pipeline().forEach(e -> { list.add(e.getValue()); list.add(channel.pipeline().context(e.getValue())); if (e.getValue() instanceof io.netty.handler.ssl.SslHandler h) list.add(h.engine()); });
-      client.warm = list.toArray();
-    }
     if (hasInputEnded && openCallCount == 0) {
       stream.sendSuccess();
     }
