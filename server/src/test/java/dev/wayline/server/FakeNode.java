@@ -28,6 +28,7 @@ import dev.wayline.server.gateway.Gateway;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,7 @@ final class FakeNode implements Node, Service {
   private static final int PAYLOAD_FIELD = 1000;
 
   final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+  final BlockingQueue<OptionalInt> fingerprints = new LinkedBlockingQueue<>();
   final Map<String, ByteString> states = new ConcurrentHashMap<>();
   final Set<Thread> peerCallThreads = ConcurrentHashMap.newKeySet();
   final AtomicInteger waitCount = new AtomicInteger();
@@ -142,12 +144,14 @@ final class FakeNode implements Node, Service {
   }
 
   @Override
-  public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
+  public Cancellable call(
+      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
     if (benchmarkDelayMillis > 0) {
       findCurrentLoop()
           .schedule(benchmarkDelayMillis, () -> callback.accept(responder.apply(request)));
       return Cancellable.NONE;
     }
+    fingerprints.add(fingerprint);
     requests.add(request);
     if (Gateway.getWaitMillis(request) > 0) {
       return startWait(() -> callback.accept(createFailure(FailureCode.LEASE_HELD)));

@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos;
+import com.google.protobuf.UnknownFieldSet;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.AckRequest;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
@@ -28,6 +30,7 @@ import dev.wayline.api.v1.ResponseBatch;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.WaylineGrpc;
 import dev.wayline.api.v1.WaylineProto;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.server.security.SecurityConfig;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -39,6 +42,7 @@ import io.grpc.reflection.v1.ServerReflectionRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -144,6 +148,23 @@ class GrpcTest {
   void exchangeAnswersAPing() throws Exception {
     assertThat(openExchange().sendLast(RequestBatch.getDefaultInstance()).readRemainingResponses())
         .containsExactly(ResponseBatch.getDefaultInstance());
+  }
+
+  @Test
+  void exchangePassesTheFingerprintOnlyOfACanonicalEncoding() throws Exception {
+    AckRequest ack = AckRequest.newBuilder().setQueue("q").addReceipts("r").build();
+    UnknownFieldSet unknown =
+        UnknownFieldSet.newBuilder().mergeLengthDelimitedField(999, ByteString.EMPTY).build();
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    batch.addRequestsBuilder().setAck(ack);
+    batch.addRequestsBuilder().setAck(ack.toBuilder().setUnknownFields(unknown));
+
+    openExchange().sendLast(batch.build()).readRemainingResponses();
+
+    assertThat(node.fingerprints)
+        .containsExactly(
+            OptionalInt.of(Digests.computeCrc32c(ack.toByteString()) + Request.ACK_FIELD_NUMBER),
+            OptionalInt.empty());
   }
 
   @Test

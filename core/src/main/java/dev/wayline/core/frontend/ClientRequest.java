@@ -24,6 +24,7 @@ import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RequestKey;
 import dev.wayline.core.runtime.CommandSender;
 import dev.wayline.core.runtime.Outcomes;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ final class ClientRequest implements Cancellable {
   private long arrivalMillis;
   private int waitMillis;
 
+  private OptionalInt fingerprint = OptionalInt.empty();
   private @Nullable RequestKey requestKey;
   private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
@@ -83,6 +85,10 @@ final class ClientRequest implements Cancellable {
     this.arrivalMillis = loop.getMonotonicMillis();
   }
 
+  void setFingerprint(OptionalInt knownFingerprint) {
+    fingerprint = knownFingerprint;
+  }
+
   /** Makes the commands idempotent under {@code requestId}, and returns its hash. */
   int identifyRequest(String scope, String requestId, boolean isFirstAttempt) {
     Digest digest =
@@ -92,7 +98,7 @@ final class ClientRequest implements Cancellable {
     hasRequestId = !requestId.isEmpty();
     requestKey =
         RequestKey.newBuilder()
-            .setFingerprint(fingerprints.computeFingerprint(request))
+            .setFingerprint(fingerprint.orElseGet(() -> fingerprints.computeFingerprint(request)))
             .setHigh(digest.high())
             .setLow((int) digest.low())
             .setTimeMs(

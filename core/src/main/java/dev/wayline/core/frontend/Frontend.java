@@ -14,6 +14,7 @@ import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.port.TransferMemory;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.runtime.CommandSender;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** The entry point of public requests on one loop. Its methods are those of {@link Service}. */
@@ -68,8 +69,9 @@ public final class Frontend {
   }
 
   public Cancellable handleRequest(
-      Request request, long arrivalMillis, Consumer<Response> callback) {
+      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
     ClientRequest clientRequest = createClientRequest(request, callback);
+    clientRequest.setFingerprint(fingerprint);
     clientRequest.setArrivalMillis(arrivalMillis);
     try {
       switch (request.getOperationCase()) {

@@ -23,6 +23,7 @@ import dev.wayline.core.proto.PeerResponse;
 import dev.wayline.core.proto.QualifiedReceiver;
 import dev.wayline.core.routing.Router;
 import java.util.EnumSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,10 +41,12 @@ final class LoopService implements Service {
 
   /** What serves the calls. */
   record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {
-    Cancellable startRequest(Request request, long arrivalMillis, Consumer<Response> callback) {
+    Cancellable startRequest(
+        Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
       int followUpCount = request.getComplete().getFollowUpsCount();
       return frontend.handleRequest(
           request,
+          fingerprint,
           arrivalMillis,
           response -> {
             countMessages(storage.counters(), followUpCount, response);
@@ -90,7 +93,8 @@ final class LoopService implements Service {
   }
 
   @Override
-  public Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
+  public Cancellable call(
+      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
     if (handlers == null
         || (isRefusing && !request.hasGetClusterStatus())
         || (request.hasGetClusterTime() && !handlers.storage.clusterClock().isSet())) {
@@ -102,16 +106,20 @@ final class LoopService implements Service {
       handlers.status.getClusterStatus(
           request.getGetClusterStatus(), request.getTimeoutMs(), callback);
     } else {
-      return scheduleRequest(handlers, request, arrivalMillis, callback);
+      return scheduleRequest(handlers, request, fingerprint, arrivalMillis, callback);
     }
     return Cancellable.NONE;
   }
 
   private static Cancellable scheduleRequest(
-      Handlers handlers, Request request, long arrivalMillis, Consumer<Response> callback) {
+      Handlers handlers,
+      Request request,
+      OptionalInt fingerprint,
+      long arrivalMillis,
+      Consumer<Response> callback) {
     CallScheduler scheduler = handlers.router.getScheduler();
     if (scheduler.tryStartCall(Priorities.getPriority(request))) {
-      return handlers.startRequest(request, arrivalMillis, callback);
+      return handlers.startRequest(request, fingerprint, arrivalMillis, callback);
     }
     long nowMillis = handlers.storage.loop().getMonotonicMillis();
     long startMillis = Math.min(arrivalMillis, nowMillis);
@@ -119,7 +127,8 @@ final class LoopService implements Service {
     scheduler.queueCall(
         AdmissionClass.ofRequest(request),
         nowMillis - startMillis,
-        () -> handle.setDelegate(handlers.startRequest(request, startMillis, callback)),
+        () ->
+            handle.setDelegate(handlers.startRequest(request, fingerprint, startMillis, callback)),
         failure -> callback.accept(Response.newBuilder().setFailure(failure).build()));
     return Cancellable.fromListener(handle::cancelWithReason);
   }

@@ -9,6 +9,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import dev.wayline.core.proto.PeerRequest;
 import dev.wayline.core.proto.PeerResponse;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -24,13 +25,15 @@ public interface Service {
    *
    * @param arrivalMillis the monotonic time from which the timeout and {@code valid_for_ms} count.
    *     It must not precede the sending of the request. A future time means now.
+   * @param fingerprint that of {@code request}, if the transport could compute it from its bytes
    * @return a handle that ends the operation's wait; the callback still runs
    */
-  Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback);
+  Cancellable call(
+      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback);
 
   /** Runs an operation that arrives now. */
   default Cancellable call(Request request, Consumer<Response> callback) {
-    return call(request, Long.MAX_VALUE, callback);
+    return call(request, OptionalInt.empty(), Long.MAX_VALUE, callback);
   }
 
   /** Runs a call of another server; see {@link #call}. */

@@ -29,6 +29,7 @@ import dev.wayline.server.security.ListingScope;
 import dev.wayline.server.security.RefusedException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -124,6 +125,15 @@ public final class Gateway {
   /** See {@link Service#call}. It releases {@code requestMemory} when the call ends. */
   public Cancellable handleRequest(
       Caller caller, Request request, RequestMemory requestMemory, Consumer<Response> callback) {
+    return handleRequest(caller, request, OptionalInt.empty(), requestMemory, callback);
+  }
+
+  public Cancellable handleRequest(
+      Caller caller,
+      Request request,
+      OptionalInt fingerprint,
+      RequestMemory requestMemory,
+      Consumer<Response> callback) {
     Operation operation =
         requireNonNull(Operation.findOperation(request.getOperationCase().getNumber()));
     OpenCall call = new OpenCall(caller, operation, getWaitMillis(request) > 0, callback);
@@ -139,6 +149,7 @@ public final class Gateway {
               deductHeldTime(
                   ListingScope.narrowRequest(caller.principal(), request),
                   caller.connection().getHeldMillis(nowMillis)),
+              fingerprint,
               nowMillis,
               ResultFilter.wrapCallback(service, caller.principal(), request, call));
     } catch (RefusedException exception) {

@@ -11,6 +11,7 @@ import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
 import io.netty.buffer.ByteBuf;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ final class BatchDecoder {
   /** Receives the elements of batches. */
   interface Listener {
     /** Must release {@code memory}. */
-    void onRequest(Request request, RequestMemory memory);
+    void onRequest(Request request, OptionalInt fingerprint, RequestMemory memory);
 
     void onRefusal(long callId, Failure failure);
 
@@ -209,7 +210,7 @@ final class BatchDecoder {
       } else {
         request.setField(
             operation.requestField(), content.parseMessage(operation.requestPrototype()));
-        listener.onRequest(request.build(), memory);
+        listener.onRequest(request.build(), content.findFingerprint(operation), memory);
         memory = null;
       }
     } catch (RefusedException exception) {

@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,10 +73,10 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
   }
 
   @Override
-  public void onRequest(Request request, RequestMemory memory) {
+  public void onRequest(Request request, OptionalInt fingerprint, RequestMemory memory) {
     try {
       stream.connection.checkNotDrained();
-      startCall(authenticateBatch(), request, memory);
+      startCall(authenticateBatch(), request, fingerprint, memory);
     } catch (RefusedException exception) {
       memory.release();
       onRefusal(request.getCallId(), exception.getFailure());
@@ -101,7 +102,8 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
     return batchCaller;
   }
 
-  private void startCall(Caller caller, Request request, RequestMemory memory) {
+  private void startCall(
+      Caller caller, Request request, OptionalInt fingerprint, RequestMemory memory) {
     long callId = request.getCallId();
     boolean isWaiting = Gateway.getWaitMillis(request) > 0;
     if (openCallCount == MAX_OPEN_CALL_COUNT || stream.hasEnded()) {
@@ -121,6 +123,7 @@ final class ExchangeRpc implements RpcHandler, BatchDecoder.Listener {
           gateway.handleRequest(
               caller,
               request,
+              fingerprint,
               memory,
               response -> {
                 openCallCount--;

@@ -1,16 +1,16 @@
 package dev.wayline.server.grpc;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.WireFormat;
+import dev.wayline.core.frontend.RequestFingerprints;
+import dev.wayline.server.gateway.Operation;
 import dev.wayline.server.gateway.RequestMemory;
 import dev.wayline.server.security.RefusedException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.OptionalInt;
 
 /**
  * Collects and parses one protobuf message. It reserves the memory for each step beforehand. The
@@ -21,6 +21,7 @@ final class MessageBuffer {
   private final RequestMemory memory;
   private final byte[] bytes;
   private int byteCount;
+  private boolean isCanonical;
 
   MessageBuffer(RequestMemory memory, int expectedBytes) throws RefusedException {
     memory.reserveFor(expectedBytes, 0);
@@ -36,9 +37,9 @@ final class MessageBuffer {
   @SuppressWarnings("unchecked") // A message's parser returns that message's type.
   <T extends Message> T parseMessage(T prototype) throws RefusedException {
     try {
-      memory.reserveFor(
-          bytes.length,
-          countFields(CodedInputStream.newInstance(bytes), prototype.getDescriptorForType()));
+      WireScanner scanner = new WireScanner(bytes, prototype.getDescriptorForType());
+      memory.reserveFor(bytes.length, scanner.getFieldCount());
+      isCanonical = scanner.isCanonical();
       CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
       input.enableAliasing(true);
       Message message =
@@ -52,24 +53,12 @@ final class MessageBuffer {
     }
   }
 
-  /** Counts the values that parsing would create, without creating any. */
-  private static int countFields(CodedInputStream input, Descriptor type)
-      throws IOException, RefusedException {
-    int fieldCount = 0;
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      FieldDescriptor field =
-          WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
-              ? type.findFieldByNumber(WireFormat.getTagFieldNumber(tag))
-              : null;
-      if (field != null && field.getType() == FieldDescriptor.Type.MESSAGE) {
-        int outerLimit = input.pushLimit(input.readRawVarint32());
-        fieldCount += countFields(input, field.getMessageType());
-        input.popLimit(outerLimit);
-      } else {
-        input.skipField(tag);
-      }
-      RequestMemory.checkFieldCount(++fieldCount);
-    }
-    return fieldCount;
+  /** Returns the parsed request's fingerprint, if these bytes give it without a new encoding. */
+  OptionalInt findFingerprint(Operation operation) {
+    return isCanonical && operation.options().getMutates()
+        ? OptionalInt.of(
+            RequestFingerprints.computeFingerprint(
+                operation.requestField().getNumber(), bytes, bytes.length))
+        : OptionalInt.empty();
   }
 }
