@@ -46,7 +46,6 @@ public final class SendBuffer {
   /** Passes {@code data} to {@code writer}. It counts until its write succeeds or fails. */
   public void writeBytes(ByteBuf data, Function<ByteBuf, ChannelFuture> writer) {
     boolean hasBacklog = reservation.getReservedBytes() > 0;
-    reservation.addBytes(data.readableBytes());
     int byteCount = data.readableBytes();
     while (data.readableBytes() > SLICE_BYTES) {
       Tick.reportTransfer();
@@ -58,13 +57,18 @@ public final class SendBuffer {
                 Tick.reportTransfer();
               });
     }
-    writer
-        .apply(data)
-        .addListener(
-            _ -> {
-              idleCheckCount = 0;
-              reservation.addBytes(-byteCount);
-            });
+    ChannelFuture written = writer.apply(data);
+    if (written.isDone()) {
+      // The usual case needs no access to the pool, which all loops share.
+      idleCheckCount = 0;
+    } else {
+      reservation.addBytes(byteCount);
+      written.addListener(
+          _ -> {
+            idleCheckCount = 0;
+            reservation.addBytes(-byteCount);
+          });
+    }
     if (hasBacklog && !pool.hasSpace(0, 1)) {
       onStall.run();
     } else {

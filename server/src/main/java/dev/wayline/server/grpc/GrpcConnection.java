@@ -65,6 +65,12 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   final boolean hasCertificate;
   final ChannelHandlerContext context;
   final Http2ConnectionEncoder encoder;
+
+  /** Writes whole frames past the codec. */
+  final ChannelHandlerContext socketContext;
+
+  private final Http2RemoteFlowController windows;
+  private final Http2Stream connectionStream;
   private final GrpcApi api;
   private final Http2ConnectionHandler handler;
   private final IntObjectMap<GrpcStream> streams = new IntObjectHashMap<>(2);
@@ -88,9 +94,9 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
     connection.local().flowController(new DefaultHttp2LocalFlowController(connection, 0.5f, true));
     UniformStreamByteDistributor distributor = new UniformStreamByteDistributor(connection);
     distributor.minAllocationChunk(16 << 10);
-    connection
-        .remote()
-        .flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
+    this.windows = new DefaultHttp2RemoteFlowController(connection, distributor);
+    this.connectionStream = connection.connectionStream();
+    connection.remote().flowController(windows);
     connection.addListener(this);
     // Only the builder can create an encoder that limits queued control frames.
     this.encoder = createHandlerBuilder().connection(connection).build().encoder();
@@ -106,11 +112,11 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
             .pipeline()
             .addLast(
                 new Http2FrameAligner(client, headersDecoder),
-                new EmptyFlushFilter(),
-                new ControlFrameCounter(client),
+                new OutputFilter(client),
                 handler,
                 new ErrorHandler())
             .context(handler);
+    this.socketContext = context.pipeline().context(OutputFilter.class);
   }
 
   private Http2ConnectionHandlerBuilder createHandlerBuilder() {
@@ -209,10 +215,7 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
   }
 
   /** Takes window for a frame that is written at once. Fails if it would overtake queued frames. */
-  boolean tryTakeSendWindow(int streamId, int byteCount) {
-    Http2RemoteFlowController windows = encoder.flowController();
-    Http2Stream stream = handler.connection().stream(streamId);
-    Http2Stream connectionStream = handler.connection().connectionStream();
+  boolean tryTakeSendWindow(Http2Stream stream, int byteCount) {
     if (stream.isResetSent()
         || windows.hasFlowControlled(stream)
         || Math.min(windows.windowSize(stream), windows.windowSize(connectionStream)) < byteCount
@@ -256,7 +259,10 @@ final class GrpcConnection extends Http2EventAdapter implements DrainListener {
     GrpcStream stream = streams.get(streamId);
     if (stream == null) {
       stream =
-          new GrpcStream(this, streamId, HealthRpc.PATHS.contains(String.valueOf(headers.path())));
+          new GrpcStream(
+              this,
+              handler.connection().stream(streamId),
+              HealthRpc.PATHS.contains(String.valueOf(headers.path())));
       streams.put(streamId, stream);
       api.startRpc(stream, headers);
       if (stream.hasEnded()) {

@@ -20,11 +20,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /** The gRPC protocol on one HTTP/2 stream. Output after the end of the RPC is discarded. */
 final class GrpcStream {
@@ -32,14 +33,16 @@ final class GrpcStream {
       Http2CodecUtil.FRAME_HEADER_LENGTH + MessageDeframer.HEADER_BYTES;
 
   /** Protobuf writes to an array faster than to a direct buffer. */
-  private static final ThreadLocal<byte[]> ENCODING_ARRAY =
-      ThreadLocal.withInitial(() -> new byte[Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE]);
+  private static final ThreadLocal<ByteBuffer> ENCODING_BUFFER =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocate(FRAME_PREFIX_BYTES + Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
 
   final GrpcConnection connection;
   final Gateway gateway;
   final SendBuffer sendBuffer;
   final boolean isHealthCheck;
   private final ChannelHandlerContext context;
+  private final Http2Stream http2Stream;
   private final int streamId;
   private final RequestMemory ownMemory;
   private final MessageDeframer deframer;
@@ -61,11 +64,12 @@ final class GrpcStream {
     void writeTo(CodedOutputStream output) throws IOException;
   }
 
-  GrpcStream(GrpcConnection connection, int streamId, boolean isHealthCheck) {
+  GrpcStream(GrpcConnection connection, Http2Stream http2Stream, boolean isHealthCheck) {
     this.connection = connection;
     this.gateway = connection.gateway;
     this.context = connection.context;
-    this.streamId = streamId;
+    this.http2Stream = http2Stream;
+    this.streamId = http2Stream.id();
     this.isHealthCheck = isHealthCheck;
     this.ownMemory = openMemory(true);
     this.deframer =
@@ -186,7 +190,7 @@ final class GrpcStream {
     if (dataBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
         || !hasSentHeaders
         || hasEnded
-        || !connection.tryTakeSendWindow(streamId, dataBytes)) {
+        || !connection.tryTakeSendWindow(http2Stream, dataBytes)) {
       sendBuffer.writeBytes(
           encodeMessage(messageBytes, message),
           data -> {
@@ -196,17 +200,19 @@ final class GrpcStream {
           });
       return;
     }
-    byte[] encoded = ENCODING_ARRAY.get();
+    ByteBuffer encoded = ENCODING_BUFFER.get().clear();
+    encoded.putInt(dataBytes << Byte.SIZE | Http2FrameTypes.DATA).put((byte) 0).putInt(streamId);
+    encoded.put((byte) 0).putInt(messageBytes);
     try {
-      message.writeTo(CodedOutputStream.newInstance(encoded));
+      message.writeTo(
+          CodedOutputStream.newInstance(encoded.array(), FRAME_PREFIX_BYTES, messageBytes));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    ByteBuf frame = context.alloc().ioBuffer(FRAME_PREFIX_BYTES + messageBytes);
-    Http2CodecUtil.writeFrameHeader(
-        frame, dataBytes, Http2FrameTypes.DATA, new Http2Flags(), streamId);
-    frame.writeByte(0).writeInt(messageBytes).writeBytes(encoded, 0, messageBytes);
-    sendBuffer.writeBytes(frame, context::writeAndFlush);
+    int frameBytes = FRAME_PREFIX_BYTES + messageBytes;
+    sendBuffer.writeBytes(
+        context.alloc().ioBuffer(frameBytes).writeBytes(encoded.array(), 0, frameBytes),
+        connection.socketContext::writeAndFlush);
   }
 
   /** Queues {@code data}. The caller accounts for its memory, and flushes the connection. */

@@ -11,16 +11,19 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 
 /**
- * Counts Netty's unsent answers to a client's frames. Netty bounds them only for each connection.
+ * Sees the output of Netty's HTTP/2 codec. It counts the unsent answers to a client's frames, which
+ * Netty bounds only for each connection. It also drops the flush that follows every read, for which
+ * the TLS handler would encrypt an empty buffer.
  */
-final class ControlFrameCounter extends ChannelOutboundHandlerAdapter {
+final class OutputFilter extends ChannelOutboundHandlerAdapter {
   /** A frame's buffer, promise, listeners and queue entry. */
   private static final int FRAME_MEMORY_BYTES = 256;
 
   private final InputAccount account;
   private int unsentCount;
+  private boolean hasUnflushedWrites;
 
-  ControlFrameCounter(ClientConnection connection) {
+  OutputFilter(ClientConnection connection) {
     // A close discards the unsent frames.
     this.account = new InputAccount(connection, () -> {});
   }
@@ -29,10 +32,19 @@ final class ControlFrameCounter extends ChannelOutboundHandlerAdapter {
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     boolean isCounted =
         !promise.isVoid() && message instanceof ByteBuf bytes && isControlFrame(bytes);
+    hasUnflushedWrites = true;
     var _ = context.write(message, promise);
     if (isCounted) {
       addFrames(1);
       promise.addListener(_ -> addFrames(-1));
+    }
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    if (hasUnflushedWrites) {
+      hasUnflushedWrites = false;
+      context.flush();
     }
   }
 
