@@ -31,9 +31,13 @@ public interface Service {
   Cancellable call(
       Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback);
 
+  default Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
+    return call(request, OptionalInt.empty(), arrivalMillis, callback);
+  }
+
   /** Runs an operation that arrives now. */
   default Cancellable call(Request request, Consumer<Response> callback) {
-    return call(request, OptionalInt.empty(), Long.MAX_VALUE, callback);
+    return call(request, Long.MAX_VALUE, callback);
   }
 
   /** Runs a call of another server; see {@link #call}. */

@@ -7,7 +7,6 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
@@ -122,9 +121,7 @@ final class ClientConnection {
     } else if (isStreamed) {
       StateStreams.downloadState(loop, service, request.getGetState(), respond);
     } else {
-      handle =
-          service.call(
-              request, OptionalInt.empty(), startTimeout(loop, getTimeoutMillis(request)), respond);
+      handle = service.call(request, startTimeout(loop, getTimeoutMillis(request)), respond);
       if (isCancelled) {
         loop.schedule(scheduler.getRandom().drawLogUniform(1, 2_000), handle::cancel);
       }
