@@ -33,9 +33,9 @@ final class GrpcStream {
       Http2CodecUtil.FRAME_HEADER_LENGTH + MessageDeframer.HEADER_BYTES;
 
   /** Protobuf writes to an array faster than to a direct buffer. */
-  private static final ThreadLocal<ByteBuffer> ENCODING_BUFFER =
+  private static final ThreadLocal<byte[]> ENCODING_ARRAY =
       ThreadLocal.withInitial(
-          () -> ByteBuffer.allocate(FRAME_PREFIX_BYTES + Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
+          () -> new byte[FRAME_PREFIX_BYTES + Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE]);
 
   final GrpcConnection connection;
   final Gateway gateway;
@@ -200,18 +200,22 @@ final class GrpcStream {
           });
       return;
     }
-    ByteBuffer encoded = ENCODING_BUFFER.get().clear();
-    encoded.putInt(dataBytes << Byte.SIZE | Http2FrameTypes.DATA).put((byte) 0).putInt(streamId);
-    encoded.put((byte) 0).putInt(messageBytes);
+    byte[] encoded = ENCODING_ARRAY.get();
+    // The frame's length, type, flags and stream; the message's compression flag and length.
+    ByteBuffer.wrap(encoded)
+        .putInt(dataBytes << Byte.SIZE | Http2FrameTypes.DATA)
+        .put((byte) 0)
+        .putInt(streamId)
+        .put((byte) 0)
+        .putInt(messageBytes);
     try {
-      message.writeTo(
-          CodedOutputStream.newInstance(encoded.array(), FRAME_PREFIX_BYTES, messageBytes));
+      message.writeTo(CodedOutputStream.newInstance(encoded, FRAME_PREFIX_BYTES, messageBytes));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     int frameBytes = FRAME_PREFIX_BYTES + messageBytes;
     sendBuffer.writeBytes(
-        context.alloc().ioBuffer(frameBytes).writeBytes(encoded.array(), 0, frameBytes),
+        context.alloc().ioBuffer(frameBytes).writeBytes(encoded, 0, frameBytes),
         connection.socketContext::writeAndFlush);
   }
 
