@@ -30,6 +30,7 @@ final class WireScanner {
    * @param oneofBit identifies the field's oneof, or is 0
    * @param nestedFields those of a message field's type, by number
    */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
   private record Field(
       int canonicalTag,
       long invalidBits,
