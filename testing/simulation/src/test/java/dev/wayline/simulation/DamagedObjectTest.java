@@ -149,7 +149,7 @@ final class DamagedObjectTest {
     writeRecords(script);
     Response response = writeKeyOfDamagedRecords(script, 1);
 
-    assertThat(response.getPutState().getVersion()).as("%s", response).isEqualTo(4_001);
+    assertThat(response.getPutState().getVersion()).as("%s", response).isEqualTo(6_001);
   }
 
   @ParameterizedTest
@@ -170,7 +170,8 @@ final class DamagedObjectTest {
     var acquire = AcquireRequest.newBuilder().setKey("key").setTtlMs(600_000);
     var _ = script.sendUnrecorded(Request.newBuilder().setAcquire(acquire));
     var write = PutStateRequest.newBuilder().setKey("key").setToken(1);
-    for (int index = 0; index < 4_000; index++) {
+    // A shard that commits through a log flushes its records only from 96 KiB.
+    for (int index = 0; index < 6_000; index++) {
       var _ = script.sendUnrecorded(Request.newBuilder().setPutState(write.setSequence(index + 1)));
     }
   }
@@ -198,7 +199,7 @@ final class DamagedObjectTest {
     script.cluster.startAllServers();
     script.scheduler.runForMillis(10_000);
 
-    var write = PutStateRequest.newBuilder().setKey("key").setToken(1).setSequence(4_001);
+    var write = PutStateRequest.newBuilder().setKey("key").setToken(1).setSequence(6_001);
     return script.sendUnrecorded(Request.newBuilder().setPutState(write));
   }
 

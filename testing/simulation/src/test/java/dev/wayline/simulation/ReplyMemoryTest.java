@@ -35,6 +35,8 @@ final class ReplyMemoryTest {
     script.cluster.restrictClientsTo("s0:1");
     assertThat(script.getStatistics().getInFlightCount()).isEqualTo(MESSAGE_COUNT);
 
+    // No reply frees its memory before the last replay has arrived.
+    script.cluster.setWriteDelayMillis(1000);
     List<FailureCode> codes = new ArrayList<>();
     for (int count = 0; count < REPLAY_COUNT; count++) {
       dequeue.withRetries(false).start(response -> codes.add(response.getFailure().getCode()));

@@ -35,8 +35,7 @@ final class WithheldMessagesTest {
     script.createEnqueue(QUEUE, List.of(script.createMessage("key"), delayed)).awaitSuccess();
     assertThat(script.dequeueMessages(newDequeue(QUEUE))).hasSize(1);
 
-    assertThat(createPoll().awaitSuccess().getDequeue())
-        .isEqualTo(DequeueResponse.getDefaultInstance());
+    assertThat(awaitResult(createPoll())).isEqualTo(DequeueResponse.getDefaultInstance());
   }
 
   @Test
@@ -44,13 +43,13 @@ final class WithheldMessagesTest {
     script.acquireKeys(List.of("key"));
     script.enqueueMessage("key");
     ClientCall poll = createPoll().withIdKind(ClientCall.IdKind.CHOSEN);
-    assertThat(poll.awaitSuccess().getDequeue()).isEqualTo(WITHHELD);
+    assertThat(awaitResult(poll)).isEqualTo(WITHHELD);
 
     script.createRelease("key", 1).awaitSuccess();
     script.createAck(QUEUE, script.dequeueMessages(newDequeue(QUEUE))).awaitSuccess();
     script.scheduler.runForMillis(1_000);
 
-    assertThat(poll.awaitSuccess().getDequeue()).isEqualTo(WITHHELD);
+    assertThat(awaitResult(poll)).isEqualTo(WITHHELD);
     assertThat(createPoll().awaitSuccess().getDequeue().getHasWithheldMessages()).isFalse();
   }
 
@@ -60,7 +59,7 @@ final class WithheldMessagesTest {
     script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
     assertThat(script.dequeueMessages(newDequeue(QUEUE))).hasSize(1);
 
-    assertThat(createPoll().awaitSuccess().getDequeue()).isEqualTo(WITHHELD);
+    assertThat(awaitResult(createPoll())).isEqualTo(WITHHELD);
   }
 
   @Test
@@ -69,7 +68,7 @@ final class WithheldMessagesTest {
     NewMessage delayed = script.createMessage("key").toBuilder().setDelayMs(600_000).build();
     script.createEnqueue(QUEUE, List.of(delayed, script.createMessage("key"))).awaitSuccess();
 
-    assertThat(createPoll().awaitSuccess().getDequeue()).isEqualTo(WITHHELD);
+    assertThat(awaitResult(createPoll())).isEqualTo(WITHHELD);
   }
 
   @Test
@@ -77,14 +76,19 @@ final class WithheldMessagesTest {
     assumeThat(script.cluster.getScenario().layout()).isEqualTo(Layout.OBJECTS);
     script.acquireKeys(List.of("key"));
     script.enqueueMessage("key");
-    assertThat(createPoll().awaitSuccess().getDequeue()).isEqualTo(WITHHELD);
+    assertThat(awaitResult(createPoll())).isEqualTo(WITHHELD);
     script.cluster.setStoreRequestFilter(
         (_, request) -> request.names().stream().noneMatch(name -> name.contains("/key/")));
     script.cluster.killAllServers();
     script.cluster.startAllServers();
     script.scheduler.runForMillis(5_000);
 
-    assertThat(createPoll().withRetries(false).awaitSuccess().getDequeue()).isEqualTo(WITHHELD);
+    assertThat(awaitResult(createPoll().withRetries(false))).isEqualTo(WITHHELD);
+  }
+
+  /** The {@code owner_hint} depends on the server that answers. */
+  private static DequeueResponse awaitResult(ClientCall poll) {
+    return poll.awaitSuccess().getDequeue().toBuilder().clearOwnerHint().build();
   }
 
   private ClientCall createPoll() {
