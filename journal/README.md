@@ -30,7 +30,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cold-start](decisions/cold-start.md) | 2027-01-08 | What compilation costs a server that starts under load, and the options for reducing it. |  |
 | [command-registry](decisions/command-registry.md) | 2027-01-10 | An option in `command.proto` gives each command's entity, priority and memory use, and a root dispatches once. |  |
 | [command-subreaper](decisions/command-subreaper.md) | 2027-01-10 | Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`. |  |
-| [commit-log](decisions/commit-log.md) | 2027-01-10 | A log that a loop's busy shards share halves the dollars and lowers the latency, but saves little CPU time; it wins over few roots, and is still off by default. |  |
+| [commit-log](decisions/commit-log.md) | 2027-01-10 | A log that a loop's busy shards share halves the dollars and lowers the latency, but saves little CPU time; it wins over few roots, and is the default. |  |
 | [committer](decisions/committer.md) | 2027-01-08 | Event loops own the roots, commands apply on arrival, and every reply waits for a CAS. |  |
 | [concurrent-ci](decisions/concurrent-ci.md) | 2027-01-10 | CI builds once and runs all suites together, under one slot for each core, and admits integration tests only while the load is low. |  |
 | [congestion-control](decisions/congestion-control.md) | 2027-01-08 | Each loop finds the rate that the store accepts with CUBIC, and paces a throttled prefix by itself. |  |
@@ -66,6 +66,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [membership](decisions/membership.md) | 2027-01-08 | Routing while views disagree, broken links, a silent store and the failure timeout. |  |
 | [migration-of-old-buckets](decisions/migration-of-old-buckets.md) | 2027-01-10 | A starting server closes a bucket from before 0.4.0 with one CAS on a member list that no running server has changed, and one package holds all that reads older data. |  |
 | [one-side-serves](decisions/one-side-serves.md) | 2027-01-10 | The clocks object lists the serving addresses. A server without their quorum ends no lease, and stops once it sees another side run. This replaces six classes that negotiated expiries through the store. |  |
+| [operating-runs](decisions/operating-runs.md) | 2027-01-10 | Each operator's call reuses a group's round, a queue's catalog entry or a key's lease, and only a delivery's worker and start time are added to the job cycle. |  |
 | [order-and-limit](decisions/order-and-limit.md) | 2027-01-08 | A queue with `ordered_by_key` or `max_in_flight` has one partition; what that costs. |  |
 | [outage-time](decisions/outage-time.md) | 2027-01-08 | A root's clock stops while no server can commit, so that a store outage expires no lease. | [expiry-rule](decisions/expiry-rule.md) (its grace periods) |
 | [overlapping-next](decisions/overlapping-next.md) | 2027-01-08 | The `next` of a completion waits at its partition while the completion commits on the key. | [partition-state-machine](decisions/partition-state-machine.md) (how a `next` reaches the partition) |
@@ -81,6 +82,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [planted-bugs-with-directed-tests](decisions/planted-bugs-with-directed-tests.md) | 2027-01-09 | A planted bug that random seeds miss names a directed test. |  |
 | [priorities](decisions/priorities.md) | 2027-01-08 | How priorities and attributes are stored and scheduled, at no cost to queues that do not use them. |  |
 | [process-group-kill](decisions/process-group-kill.md) | 2027-01-08 | A watchdog process kills a command before its lease ends, even if the CLI is killed or frozen. |  |
+| [production-worker](decisions/production-worker.md) | 2027-01-10 | Each queue keeps its own loops, which share slots. Isolated handlers run in reused, spawned processes, and the task stays in the worker. |  |
 | [prompt-feature-level](decisions/prompt-feature-level.md) | 2027-01-10 | The server that replaces the last older one activates level 4 as it registers, and plain receipts have a nonce below that level too. |  |
 | [python-client](decisions/python-client.md) | 2027-01-08 | The Python client's transport, failure detection and renewals while a handler holds the GIL. |  |
 | [python-work-after-a-failure](decisions/python-work-after-a-failure.md) | 2027-01-10 | An exception, a loss or a cancellation ends the handler's work as a timeout does. The code that starts a thread tells work from a library's service, and a pool's users tell whether it may be terminated. |  |
@@ -95,6 +97,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [rollback-detection](decisions/rollback-detection.md) | 2027-01-08 | A running server detects that the store went back by rewriting a witness object. |  |
 | [s3-client](decisions/s3-client.md) | 2027-01-08 | Why Wayline has its own S3 client, with its CPU time against the AWS SDK's. |  |
 | [saturated-matching](decisions/saturated-matching.md) | 2027-01-08 | Matching consumers to partitions without spending a saturated server's CPU time on transfers. |  |
+| [schedules](decisions/schedules.md) | 2027-01-10 | The catalog stores each schedule, and sends its tasks through the outbox that groups use, in the commit that advances it. |  |
 | [self-sizing-queues](decisions/self-sizing-queues.md) | 2027-01-08 | A queue sets its own partition count, and a retry still meets its request record. |  |
 | [server-memory](decisions/server-memory.md) | 2027-01-08 | Memory for clients' data is reserved before it is used. |  |
 | [server-return](decisions/server-return.md) | 2027-01-08 | A server that returns from an isolation takes its roots back in steps. |  |
@@ -153,9 +156,11 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
 | [table-cpu](measurements/table-cpu.md) | 2027-01-08 | The changes that reduced the CPU time of flushes, lookups and commits. |  |
+| [ten-times-the-peak](measurements/ten-times-the-peak.md) | 2027-01-10 | Where the time goes on 12 and 24 separate servers, and what limits 100. |  |
 | [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
+| [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is within twice its limit, and is mostly the store's writes. Its CPU time is five times the limit in `packed` and three times in `objects`, evenly on all loops. |  |
 
 ## Bugs
 
