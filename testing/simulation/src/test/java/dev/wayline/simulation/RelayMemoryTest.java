@@ -4,13 +4,18 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.CorruptObjectException;
+import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.proto.RootVersion;
+import dev.wayline.core.table.RowKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +84,37 @@ final class RelayMemoryTest {
           .singleElement()
           .satisfies(message -> assertThat(message.getBody().size()).isEqualTo(bodyBytes));
     }
+  }
+
+  @Test
+  void followUpsKeepTheirRowUntilHalfOfThemAreConfirmed() throws CorruptObjectException {
+    ScriptedCluster script = startCluster(/* budgetBytes= */ 64 << 20);
+    createComplete(script, receiveTasks(script, 1).getFirst(), "target", 4, 8).awaitSuccess();
+    assertThat(countOutgoingRowsLater(script)).isOne();
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    stalledRoots.remove(getRootName(script, "target0"));
+    assertThat(countOutgoingRowsLater(script)).isOne();
+    stalledRoots.remove(getRootName(script, "target1"));
+    assertThat(countOutgoingRowsLater(script)).isEqualTo(2);
+  }
+
+  /** The rows are too small for a flush. */
+  private static long countOutgoingRowsLater(ScriptedCluster script) throws CorruptObjectException {
+    for (int index = 0; index < 4; index++) {
+      script.scheduler.runForMillis(5_000);
+      // This commits the partition.
+      assertThat(script.getStatistics().getOutgoingCount()).isPositive();
+    }
+    byte[] body = script.cluster.getStore().readObject(getRootName(script, QUEUE));
+    ByteString prefix = RowKind.OUTGOING.toKey().toByteString();
+    return Envelope.decodeObject(
+            ByteString.copyFrom(body), Envelope.Kind.ROOT, RootVersion.parser())
+        .getResident()
+        .getRowsList()
+        .stream()
+        .filter(row -> row.substring(Short.BYTES).startsWith(prefix))
+        .count();
   }
 
   private static String getRootName(ScriptedCluster script, String queue) {

@@ -28,10 +28,17 @@ final class OutgoingPart {
     final long storeMillis;
     int remainingCount;
 
+    /** Set while it is old enough for a split, but still has most of its parts. */
+    boolean isSplitDeferred;
+
     Bundle(List<OutgoingPart> parts, long storeMillis) {
       this.parts = parts;
       this.storeMillis = storeMillis;
       remainingCount = parts.size();
+    }
+
+    boolean isSparse() {
+      return 2 * remainingCount <= parts.size();
     }
   }
 

@@ -18,13 +18,14 @@ import dev.wayline.core.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 
 /**
  * Stores the parts of an {@link Outbox}. Most live for under a second, so those of one commit share
- * a row, a <em>bundle</em>. One that lasts longer is split, so that a stalled destination keeps
- * only its own parts. See journal/decisions/follow-up-path.md.
+ * a row, a <em>bundle</em>. One that lasts longer is split once half of it is confirmed. So a
+ * stalled destination keeps little besides its own parts, and a general backlog gets no further
+ * rows. See journal/decisions/follow-up-path.md.
  */
 public final class OutgoingRows {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
@@ -37,7 +38,7 @@ public final class OutgoingRows {
   private final Table table;
 
   /** Oldest first. */
-  private final Queue<Bundle> bundles = new ArrayDeque<>(0);
+  private final Deque<Bundle> bundles = new ArrayDeque<>(0);
 
   OutgoingRows(RootView root) {
     this.root = root;
@@ -64,20 +65,21 @@ public final class OutgoingRows {
   /** Returns the stored parts in the order of their numbers. */
   List<OutgoingPart> loadParts() {
     List<OutgoingPart> parts = new ArrayList<>();
-    for (Row stored : table.listResident(RowKind.OUTGOING.toKey())) {
-      for (Row row : splitRow(stored)) {
-        Entry entry = row.getEntry();
-        OutgoingPart part =
-            new OutgoingPart(
-                row.getKey().getLastLong(),
-                entry.getOutgoing(),
-                Payloads.getSize(entry.getPayload()));
-        part.row = table.getResidentRow(row.getKey());
-        if (!row.equals(stored)) {
-          table.replaceResident(part.row, entry);
-        }
-        parts.add(part);
+    for (Row row : table.listResident(RowKind.OUTGOING.toKey())) {
+      Entry entry = row.getEntry();
+      long number = row.getKey().getLastLong();
+      int startIndex = parts.size();
+      int offset = 0;
+      for (Outgoing header : entry.getOutgoing().getPartsList()) {
+        parts.add(new OutgoingPart(number++, header, header.getLength()));
+        parts.getLast().offset = offset;
+        offset += header.getLength();
       }
+      if (parts.size() == startIndex) {
+        parts.add(
+            new OutgoingPart(number, entry.getOutgoing(), Payloads.getSize(entry.getPayload())));
+      }
+      assignRow(parts.subList(startIndex, parts.size()), table.getResidentRow(row.getKey()));
     }
     return parts;
   }
@@ -122,6 +124,10 @@ public final class OutgoingRows {
       table.replaceResident(requireNonNull(part.row), null);
     }
     part.row = null;
+    if (bundle != null && bundle.isSplitDeferred && bundle.isSparse()) {
+      bundle.isSplitDeferred = false;
+      bundles.addFirst(bundle);
+    }
   }
 
   void splitOldBundles() {
@@ -129,7 +135,8 @@ public final class OutgoingRows {
         && (bundles.element().remainingCount == 0
             || root.getClockMillis() - bundles.element().storeMillis > MAX_BUNDLE_AGE_MILLIS)) {
       Bundle bundle = bundles.remove();
-      if (bundle.remainingCount > 0) {
+      bundle.isSplitDeferred = !bundle.isSparse();
+      if (bundle.remainingCount > 0 && bundle.isSparse()) {
         splitBundle(bundle);
       }
     }
@@ -150,21 +157,28 @@ public final class OutgoingRows {
   private void storeRow(List<OutgoingPart> parts, List<ByteString> data) {
     OutgoingPart first = parts.getFirst();
     Payload payload = Payloads.createInline(Payloads.concatenateParts(data));
+    Entry entry;
     if (parts.size() == 1) {
-      first.row = putRow(first.number, toEntry(first.header, payload));
-      return;
+      entry = toEntry(first.header, payload);
+    } else {
+      Outgoing.Builder headers = Outgoing.newBuilder();
+      parts.forEach(part -> headers.addParts(part.header));
+      entry = Entry.newBuilder().setPayload(payload).setOutgoing(headers).build();
     }
-    Outgoing.Builder headers = Outgoing.newBuilder();
-    parts.forEach(part -> headers.addParts(part.header));
-    ResidentRow row =
-        putRow(first.number, Entry.newBuilder().setPayload(payload).setOutgoing(headers).build());
-    Bundle bundle = new Bundle(List.copyOf(parts), root.getClockMillis());
+    assignRow(parts, putRow(first.number, entry));
+  }
+
+  private void assignRow(List<OutgoingPart> parts, ResidentRow row) {
+    Bundle bundle =
+        parts.size() == 1 ? null : new Bundle(List.copyOf(parts), root.getClockMillis());
     for (OutgoingPart part : parts) {
       part.row = row;
       part.bundle = bundle;
     }
-    bundles.add(bundle);
-    root.getMemory().addBytes(parts.size() * SPLIT_ROW_MEMORY_BYTES);
+    if (bundle != null) {
+      bundles.add(bundle);
+      root.getMemory().addBytes(parts.size() * SPLIT_ROW_MEMORY_BYTES);
+    }
   }
 
   private ResidentRow putRow(long number, Entry entry) {
