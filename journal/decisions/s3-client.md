@@ -98,6 +98,22 @@ of warm-up. A column's variants ran side by side, three times, on a machine whos
 We guessed that session resumption was missing. Netty's BoringSSL provider caches sessions by default, which is worth about 4 µs. The
 buffer is within the noise, and the signer's 1 µs does not pay for its code, so neither was kept. The 38 µs that TLS adds were not profiled.
 
+## Responses and signatures without objects
+
+On a real fleet the caches are cold, and user space counts for more than in the benchmarks above. `objects` makes 3.6 requests a cycle.
+"Parse the store's responses and sign its requests in place" keeps a response's head as one string, and builds the signed head in reused bytes.
+
+| µs a cycle, one profile each | The fleet, before | 0.4 of it, after |
+|---|--:|--:|
+| Decoding responses | 17 | 7 |
+| Signing | 18 | 9 |
+| `Connection`, TLS and `send`, which did not change | 102 | 104 |
+
+So it gains about 20 µs, or 2%, for an HTTP parser of 270 lines. A small request is one `send` and one `recv`.
+
+**Handshakes take another 30 µs a cycle,** because S3 closes a connection after 100 requests. Over half of that is the post-quantum key exchange, which a resumed session repeats.
+X25519 alone, or a resumption of TLS 1.2, would save about 2%. Both weaken the encryption of the customers' data, so neither was built.
+
 ## Other decisions
 
 These were reasoned, not measured against alternatives.
