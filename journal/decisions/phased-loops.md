@@ -1,18 +1,18 @@
 # Loops that read their input at a common tick
 
 - Date: 2027-01-10
-- Summary: A tick of 6 ms saved a tenth of the CPU time and added 7 ms to a task's wait. It was reverted, because the latency targets have no slack.
+- Summary: A tick of 10 ms saves 18% of the loops' time in both layouts, and adds 10 to 30 ms to a task's wait. Longer ticks, fewer wake-ups and finer phases gain little more.
 
 A busy loop polls once a millisecond and finds one or two events, so its code runs with cold caches. An earlier trial saved 15% with polls 10 ms apart, and added 40 ms to the median wait,
 because every hop between loops waited too.
 
 ## The design
 
-All loops of a process read their sockets at the same instants, a tenth of a store write apart. A loop then runs its tasks, and only afterwards wakes the loops for which it has queued some.
-So a call waits once in each server, however many loops it passes. Tasks and short timers never wait, so the tick does not look like lag. Frames to peers leave at the end of a phase.
-An idle server has no tick, a fast store keeps the present 1 ms, and so does a loop with a transfer that waits for its socket.
+All loops of a process read their sockets at the same instants, a sixth of a store write apart, and at most 10 ms. A loop then runs its tasks, and only afterwards wakes the loops for which it has queued some.
+So a call waits once in each server, however many loops it passes. Tasks and short timers never wait, so the tick does not look like lag. Frames to peers leave midway between two ticks.
+An idle server has no tick, a fast store keeps the present 1 ms, and so does a loop with a transfer that waits for its socket or has just read 32 KiB from one.
 
-## Measurements
+## The first trial
 
 Commit f247a64c, "Try ticks and wake-up rules behind run-time settings", changes its settings in random order every 4 or 5 s of one run. Each table is one run, with single enqueue calls and TLS.
 CPU is in µs a cycle, of the whole servers or of their loop threads. The latencies are medians of each second's percentiles, in ms, from 8 to 21 seconds a row.
@@ -43,15 +43,59 @@ Two runs at the full 8,000 cycles/s, one for each layout, timed out without outp
 
 Where the cores never idle, the gain nearly vanishes. So it may come from fewer wake-ups of an idle core, and not from warm caches as we had guessed. It would then not raise the highest rate.
 
-## The decision
+### Why it was reverted
 
 No setting saved time without adding a wait. We had hoped that input is free to wait while its root's commit is in flight, but the store's responses wait for the tick too, which lengthens every commit.
-Single calls have a median cycle of 221 to 225 ms in `packed` and 298 to 311 in `objects`, against targets of 220 and 300. So the tick is not in the product.
+Single calls have a median cycle of 221 to 225 ms in `packed` and 298 to 311 in `objects`, against targets of 220 and 300. So the tick was reverted.
 
 Commit a72bdb5d, "Let busy loops read their input at a common tick", has the design without the trial's settings. It has unit tests, but has not run under load.
 In the trial, timers waited for the tick too. On the control loop that was a mistake, since the trial gave Netty the wrong clock. This commit keeps timers of up to 20 ms exact, so it may gain less.
-It is worth measuring once [commits are faster](commit-log.md) and leave about 15 ms of a cycle to spend.
-Not built: a second epoll set, so that the store's responses wake a loop and only clients wait.
+
+## The second trial
+
+[The commit log](commit-log.md) then freed 80 ms of a cycle in `packed`. Each table below is one run, whose settings changed in turn every 3 s, in all servers at once. It had two servers of 2 cores on private cores of a busy machine, TLS, and no ahead-of-time cache.
+CPU is the mean of the loops and the control loop, in µs a cycle, from 12 to 16 seconds a row; its standard error is 5 to 14. Waits are medians of about 7 seconds' percentiles, in ms, and vary by about 8.
+
+| Tick | `packed`, 2,400 cycles/s, 9,000 connections, batches | Wait p50 | `packed`, 900 connections, single calls | Wait p50 | `objects`, 2,000 cycles/s, 7,500 connections, batches | Wait p50 |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 ms, as before | 563 | 226 | 668 | 106 | 903 | 364 |
+| 6 ms | 468, 490, 482 | 241, 243, 260 | 570 | 114 | 772 | 380 |
+| **10 ms** | | | **551** | **116** | **732** | **387** |
+| 12 ms | 466, 447 | 261, 258 | | | | |
+| 15 ms | | | 539 | 127 | 733 | 410 |
+
+The repeated figures were meant to be different designs, but the bench's wrapper of `Loop` dropped the new method. They show the noise.
+
+### Phases that follow the log
+
+A call waits for its loop's next entry anyway. So in b599ae6c, "Try reading clients once for each log entry" (reverted), a quiet client's socket was read only before an entry, about every 35 ms, and the entry waited until all loops had read.
+The store and the peers kept the tick. I expected the 30% of a 30 ms poll, for no latency.
+
+| Tick | Clients at every tick | Once for each entry | That, and all requests decoded before any starts |
+|---|--:|--:|--:|
+| 3 ms | | 485 | |
+| 6 ms | 487 | 475 | 476 |
+| 9 ms | | 443 | |
+| 12 ms | 458 | 454 | |
+
+That is within the noise, for a barrier, a wrapper around each socket and a new method of `Loop`. I did not count how many reads it deferred. Timers that must follow a poll force one about 20 times a second, and will have split some batches.
+
+### The limit of batching
+
+| Setting | CPU | Context switches a cycle | Commands a cycle | Wait p50 |
+|---|--:|--:|--:|--:|
+| **10 ms** | 473 | 0.90 | 3.98 | 272 |
+| 20 ms | 459 | 0.78 | 3.89 | 296 |
+| 40 ms | 428 | 0.73 | 3.76 | 362 |
+| 10 ms, and short timers wait too | 477 | 0.86 | 4.09 | 279 |
+| 10 ms, and short timers and other loops' tasks wait too | 499 | 0.66 | 4.18 | 298 |
+| 5 ms, and the same | 513 | 0.94 | 4.09 | 268 |
+
+Four times the batch saves a tenth, and the commands alone fall by 6%. Fewer wake-ups alone save nothing. [What remains](../measurements/front-end-cpu.md#after-the-tick) is spread over the code that each call runs.
+
+## The decision
+
+A tick of 10 ms in both layouts: 15 ms saved at most 2% more, and doubled the added wait. It starts when a loop uses 15% of a core and ends below 8%, because a loop of the fleet may soon need less than the former threshold of 25%.
 
 ## The other transport costs of `objects`
 

@@ -44,11 +44,47 @@ An inline state is copied once or twice before its root, and a follow-up three t
 |---|--:|
 | Hand-written codecs and plain objects for the three frequent commands | At most half of 16%. Commands are protobuf messages in every rule and on the peer links, and a second form would be a second path |
 | An own HTTP/2 layer | 1.2% |
-| Fingerprints from the frame's bytes | 0.8%. They must equal those of 0.4.0, which hashes the canonical encoding |
 | Forwards that stay encoded | 3.4% of parsing and encoding, of which the owner's parse is needed anyway |
 | No reflection in the gRPC decoder and gateway | 0.4% |
 | The cluster time in every response, in place of a call every 37 s | 0.5%; the request already shares a packet |
 
 ## Wrong guesses
 
-Copies looked like the main cost, with 201 KB allocated a cycle. All array copies together were 1.7% of the samples. The time is spread over cache misses in code and in each connection's objects.
+Copies looked like the main cost, with 201 KB allocated a cycle. All array copies together were 1.7% of the samples. We then blamed cache misses in code and in each connection's objects, and the second half of that was wrong too.
+
+## After the tick
+
+These runs had two servers of 2 cores on private cores of a busy machine: `packed` with the log, 2,400 cycles/s, 9,000 TLS connections, and no ahead-of-time cache. The machine's speed varied by 10% between runs.
+So **Java time** is the samples of the loops in Java code, divided by those in socket calls and hashing, which no change here affects. Two runs without a change gave 5.42 and 5.33, and the two servers of one run differed by up to 13%.
+
+| Change | Own gain, one run each |
+|---|---|
+| 8b899391, "Fingerprint a request from its own bytes" | Fingerprints 1.78 → 0.34% of a server. The scan that counts a request's values also proves its encoding canonical, at the same cost as before. A request with attributes, and HTTP, are still encoded again |
+| ab606ea2, "Take a small response to its socket in fewer steps" | Sending a response, without the system call: 1.28 → 1.15 times that call, or 0.6% of a server |
+| Both | Java time 5.33 → 5.24, with other changes between the two builds |
+
+| Tried without enough gain | Result |
+|---|---|
+| ParallelGC, for its cheaper barriers | Java time 5.10, or 3% of a server. Its full collections would outlast the 0.8 s after which peers suspect a server |
+| The JVM's default inlining limits | 5.06, but the compilers took 2.1 times as long, which a cold start cannot afford |
+| Those, `MaxInlineSize=70` and `TypeProfileLevel=222` | 4.98, and 1.9 times as long |
+| `TypeProfileLevel=222`, `UseSystemMemoryBarrier`, and forced inlining of protobuf's generic methods | 5.41 |
+| Huge pages for `malloc`, with Netty's pooled allocator and without its access checks | 5.28. BoringSSL was unchanged: 0.456 of the reference against 0.455 |
+| `MADV_COLLAPSE` on all private memory of one server, metaspace included | Its time was 1.01 to 1.10 of the other server's before, and 0.98 to 1.07 after. The heap and the code already have huge pages |
+| Loading a connection's 130 objects together before each read and response (4e85f6ce, reverted) | A response took 19.8 µs instead of 20.4, and a read 35.5 instead of 35.7, chosen at random for each call. So misses on those objects are not the cost |
+| Longer prefetches for allocation | In a microbenchmark, allocating in a young generation of 1 GB costs about 35 ns a KB more than in one that fits in the cache. That is 1% of a cycle |
+
+### What stands in the way
+
+Shares of a server, in the last profile:
+
+| Part | Share | Of which |
+|---|--:|---|
+| Sending 2.8 responses a cycle | 12% | `send` 5.3, TLS 2.8, encoding 1.0 |
+| Reading and decoding their requests | 11% | TLS 2.8, `recv` and `epoll` 2.3, parsing 1.5 |
+| Gateway and frontend | 8% | Follow-ups 2, SHA-256 of states 1.6 |
+| The control loop | 8% | Parsing and encoding forwards 1.5, rollback checks 1 |
+| Compilers, two minutes after the start; collector | 8%; 2.4% | |
+
+No method of ours in these parts has 0.5% of its own. Twice the tick, prefetching and huge pages each gave at most 3%, so this time follows the number of calls and forwards.
+Halving it would take our own TLS records, HTTP/2 and protobuf codecs, or half of the calls.
