@@ -16,6 +16,9 @@ public final class Tick {
   private static final int TICKS_PER_STORE_WRITE = 6;
   private static final long MAX_INTERVAL_MILLIS = 10;
 
+  /** Whoever pays for a faster store wants its latency. S3 Express takes 10 to 20 ms. */
+  private static final long MIN_STORE_LATENCY_MILLIS = 30;
+
   private static final int FLUSHES_PER_STORE_WRITE = 20;
   private static final long MAX_FLUSH_DELAY_MICROS = 5000;
 
@@ -92,7 +95,9 @@ public final class Tick {
 
   /** Whole milliseconds, so that small changes of the latency do not move the instants. */
   long getIntervalNanos() {
-    long millis = MICROSECONDS.toMillis(storeLatencyMicros.getAsLong()) / TICKS_PER_STORE_WRITE;
-    return MILLISECONDS.toNanos(Math.clamp(millis, 1, maxIntervalMillis));
+    long latencyMillis = MICROSECONDS.toMillis(storeLatencyMicros.getAsLong());
+    return latencyMillis < MIN_STORE_LATENCY_MILLIS
+        ? MIN_INTERVAL_NANOS
+        : MILLISECONDS.toNanos(Math.min(latencyMillis / TICKS_PER_STORE_WRITE, maxIntervalMillis));
   }
 }

@@ -127,11 +127,11 @@ final class PhasedIoHandlerTest {
 
   @Test
   void fastStoreHasNoTickBesideABusyLoop() throws Exception {
-    tick.followStoreLatency(() -> 8000);
+    tick.followStoreLatency(() -> 20_000);
     startTicks();
 
     assertThat(tick.alignDelayNanos(100)).isEqualTo(MILLISECONDS.toNanos(100));
-    assertThat(tick.computeFlushDelayNanos()).isEqualTo(400_000);
+    assertThat(tick.computeFlushDelayNanos()).isEqualTo(1_000_000);
   }
 
   private void startTicks() throws Exception {
