@@ -10,7 +10,7 @@ because every hop between loops waited too.
 
 All loops of a process read their sockets at the same instants, a sixth of a store write apart, and at most 10 ms. A loop then runs its tasks, and only afterwards wakes the loops for which it has queued some.
 So a call waits once in each server, however many loops it passes. Tasks and short timers never wait, so the tick does not look like lag. Frames to peers leave midway between two ticks.
-An idle server has no tick, a fast store keeps the present 1 ms, and so does a loop with a transfer that waits for its socket or has just read 32 KiB from one.
+An idle server has no tick, a store that writes in under 30 ms keeps the present 1 ms, and so does a loop with a transfer that waits for its socket or has just read 32 KiB from one.
 
 ## The first trial
 
@@ -96,6 +96,7 @@ Four times the batch saves a tenth, and the commands alone fall by 6%. Fewer wak
 ## The decision
 
 A tick of 10 ms in both layouts: 15 ms saved at most 2% more, and doubled the added wait. It starts when a loop uses 15% of a core and ends below 8%, because a loop of the fleet may soon need less than the former threshold of 25%.
+A contended lease pays too: its grants fell from 9 or 10 a second to 8 or 9.
 
 ## The other transport costs of `objects`
 
