@@ -36,7 +36,6 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
   public final Settlement settlement;
   final PriorityCounts priorities;
   private final DeliveryTable deliveries;
-  private final NextReserve nextReserve;
   private final DequeueResponder responder;
   public final EmptyDequeues empties;
 
@@ -69,7 +68,6 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     this.onLoadChange = onLoadChange;
     scheduler = new DeliveryScheduler(partition, keys, this);
     deliveries = scheduler.deliveries;
-    nextReserve = new NextReserve(partition, scheduler);
     priorities = new PriorityCounts(scheduler);
 
     settlement = new Settlement(partition, keys, scheduler, outbox);
@@ -152,9 +150,6 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
   }
 
   private void acceptCall(CallView call) {
-    if (isImmediateNext(call.getCommand()) && call.getCommand().getDequeue().hasAfterRequest()) {
-      nextReserve.recordNext();
-    }
     if (waiters.size() >= Limits.MAX_WAITER_COUNT) {
       responder.refuseCall(call, "its limit of " + Limits.MAX_WAITER_COUNT + " waiters");
     } else if (isNextWithoutMessages(call)) {
@@ -325,12 +320,9 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     if (mayClaim) {
       acquirer.refillReserve();
       serveWaiters();
-    } else if (waiters.isEmpty() || !scheduler.hasReady()) {
-      finishDispatch();
-    } else if (findServableWaiter() != null) {
+    } else if (!waiters.isEmpty() && scheduler.hasReady()) {
       requestDispatch();
     } else {
-      pauseDispatch();
       finishDispatch();
     }
   }
@@ -350,11 +342,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     while (!waiters.isEmpty()) {
       // The memory of the previous waiter's rows counts for the admission of this one.
       deliveries.saveChanges();
-      CallView call = findServableWaiter();
-      if (call == null) {
-        pauseDispatch();
-        break;
-      }
+      CallView call = waiters.getFirst();
       if (!call.isLive()) {
         waiters.removeFirst();
         continue;
@@ -398,23 +386,6 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
       throttleStartMillis = Long.MAX_VALUE;
     }
     finishDispatch();
-  }
-
-  /**
-   * Returns the first waiter, unless it can leave the ready messages to the {@link NextReserve}.
-   */
-  private @Nullable CallView findServableWaiter() {
-    CallView first = waiters.getFirst();
-    if (isImmediateNext(first.getCommand())
-        || !nextReserve.hasAllMessages()
-        || empties.hasQueries()) {
-      return first;
-    }
-    CallView ended = empties.findEndedPoll();
-    if (ended != null) {
-      waiters.addFirst(ended);
-    }
-    return ended;
   }
 
   private void pauseDispatch() {

@@ -14,7 +14,6 @@ import dev.wayline.core.runtime.RootView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the dequeues whose waits have ended, and the queries of a {@link MessageSearch}. A reply
@@ -116,20 +115,6 @@ public final class EmptyDequeues {
     } else {
       effects.afterCommit(() -> reportAvailableCount(call));
     }
-  }
-
-  boolean hasQueries() {
-    return !queries.isEmpty();
-  }
-
-  /** Returns a waiting call, other than a {@code next}, whose wait has ended. */
-  @Nullable CallView findEndedPoll() {
-    for (UndecidedCall ended : endedWaits) {
-      if (!ended.call.getCommand().getDequeue().getIsNext() && waiters.contains(ended.call)) {
-        return ended.call;
-      }
-    }
-    return null;
   }
 
   void addEndedWait(CallView call) {
