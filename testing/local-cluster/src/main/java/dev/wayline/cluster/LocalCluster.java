@@ -424,7 +424,9 @@ public final class LocalCluster implements AutoCloseable {
     if (RECORDED_CACHE != null && index == 0) {
       jvmFlags.add("-XX:AOTCacheOutput=" + RECORDED_CACHE);
       // The cache has profiles only of methods that were compiled during the short run.
-      jvmFlags.add("-XX:CompileThresholdScaling=0.3");
+      jvmFlags.addAll(
+          List.of(
+              "-XX:CompileThresholdScaling=0.3", "-XX:CICompilerCount=4", "-XX:Tier3DelayOn=5"));
       jvmFlags.add("-Dwayline.recordsCache=true");
     }
     if (options.instrumentsSockets) {
