@@ -140,6 +140,10 @@ final class Connection {
     return endpoint.address;
   }
 
+  boolean isReplaced() {
+    return endpoint.isReplaced();
+  }
+
   boolean isConnecting() {
     return phase == Phase.CONNECTING;
   }

@@ -188,6 +188,18 @@ final class Dispatcher {
     waitingForRetry.add(call);
   }
 
+  /**
+   * A slow server defers enqueues for seconds before it gives up its roots. Those would fill their
+   * shrunken windows, and so block all later ones while the other servers are idle.
+   */
+  void forgetCongestion(String address) {
+    loop.execute(
+        () -> {
+          List.copyOf(waitingForRetry).forEach(call -> call.skipDelayOf(address));
+          enqueueWindows.resetLimits();
+        });
+  }
+
   /** Returns false if {@code call} has an open attempt or has ended. */
   boolean removeUnsent(RetryingCall call) {
     return waitingForRetry.remove(call)
@@ -344,7 +356,7 @@ final class Dispatcher {
   }
 
   /** Uses no stream, because it runs in every tick of every idle client. */
-  private boolean hasUnsuspectedEndpoint() {
+  boolean hasUnsuspectedEndpoint() {
     for (Endpoint endpoint : endpoints) {
       if (!endpoint.isSuspect()) {
         return true;

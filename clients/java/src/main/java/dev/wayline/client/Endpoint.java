@@ -99,6 +99,11 @@ final class Endpoint {
     return isShed;
   }
 
+  /** Returns whether calls go to another server now, so that this one's overload is irrelevant. */
+  boolean isReplaced() {
+    return isShed && dispatcher.hasUnsuspectedEndpoint();
+  }
+
   boolean isSilent() {
     return connection != null && connection.silence.isSilent();
   }
@@ -174,7 +179,11 @@ final class Endpoint {
 
   void recordShedFraction(Connection source, float shedFraction) {
     if (source.equals(connection)) {
+      boolean wasShed = isShed;
       isShed = shedFraction > shedThreshold;
+      if (!wasShed && isReplaced()) {
+        dispatcher.forgetCongestion(address);
+      }
     }
   }
 

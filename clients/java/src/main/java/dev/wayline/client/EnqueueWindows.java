@@ -23,7 +23,7 @@ final class EnqueueWindows {
 
   /** It exists while it has open calls. */
   private static final class Window {
-    final ConcurrencyLimit limit = new ConcurrencyLimit();
+    ConcurrencyLimit limit = new ConcurrencyLimit();
 
     /** For each open call, the number of open calls at its start. */
     final Map<RetryingCall, Integer> openCalls = new HashMap<>();
@@ -85,13 +85,16 @@ final class EnqueueWindows {
     if (window == null || window.openCalls.remove(call) == null) {
       return;
     }
-    while (!window.isFull() && !window.waitingCalls.isEmpty()) {
-      RetryingCall next = window.waitingCalls.keySet().iterator().next();
-      window.removeWaitingCall(next);
-      sendCall(window, next);
-    }
+    sendWaitingCalls(window);
     if (window.openCalls.isEmpty()) {
       windowsByQueue.remove(getQueue(call));
+    }
+  }
+
+  void resetLimits() {
+    for (Window window : List.copyOf(windowsByQueue.values())) {
+      window.limit = new ConcurrencyLimit();
+      sendWaitingCalls(window);
     }
   }
 
@@ -110,6 +113,14 @@ final class EnqueueWindows {
         window.removeWaitingCall(call);
         sender.accept(call);
       }
+    }
+  }
+
+  private void sendWaitingCalls(Window window) {
+    while (!window.isFull() && !window.waitingCalls.isEmpty()) {
+      RetryingCall next = window.waitingCalls.keySet().iterator().next();
+      window.removeWaitingCall(next);
+      sendCall(window, next);
     }
   }
 

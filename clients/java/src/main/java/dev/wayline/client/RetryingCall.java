@@ -278,10 +278,13 @@ final class RetryingCall implements Call {
     // The failure of a cancelled transfer is local.
     boolean isProxied =
         (dispatcher.options.assumesProxy || !source.isDirect) && !(cancelled && transfer != null);
+    boolean isFromReplacedServer = Objects.requireNonNull(connection).isReplaced();
     connection = null;
     Attempt ended = Objects.requireNonNull(attempt);
     runCallback(() -> observer.onReceived(ended, response));
-    dispatcher.enqueueWindows.recordResponse(this, response);
+    if (!isFromReplacedServer) {
+      dispatcher.enqueueWindows.recordResponse(this, response);
+    }
     Failure failure = response.getFailure();
     if (attemptCount > 1 && !response.hasFailure()) {
       dispatcher.budget.recordSuccessfulRetry();
@@ -321,7 +324,9 @@ final class RetryingCall implements Call {
     }
     int jitterMillis = INITIAL_JITTER_MILLIS << Math.min(attemptCount - 1, 10);
     int minDelayMillis =
-        Math.max(drawIdleDelayMillis(), isFailover ? 0 : failure.getRetryAfterMs());
+        Math.max(
+            drawIdleDelayMillis(),
+            isFailover || isFromReplacedServer ? 0 : failure.getRetryAfterMs());
     scheduleRetry(response, minDelayMillis, jitterMillis, isFailover);
   }
 
@@ -392,6 +397,17 @@ final class RetryingCall implements Call {
         };
     dispatcher.addDelayed(this);
     retryTimer = dispatcher.loop.schedule(retry, delayMillis, MILLISECONDS);
+  }
+
+  /** Retries soon if the server at {@code address} has deferred this call for its overload. */
+  void skipDelayOf(String address) {
+    Response failure = Objects.requireNonNull(lastFailure);
+    if (failure.getFailure().getCode() == FailureCode.OVERLOADED
+        && Objects.requireNonNull(attempt).endpoint().equals(address)
+        && Objects.requireNonNull(retryTimer).cancel(false)) {
+      dispatcher.removeUnsent(this);
+      scheduleRetry(failure, 0, INITIAL_JITTER_MILLIS, /* isFailover= */ true);
+    }
   }
 
   boolean isExpired(long nowNanos) {

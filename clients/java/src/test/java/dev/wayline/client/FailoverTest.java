@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.DequeueRequest;
+import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.Request;
@@ -245,6 +246,29 @@ final class FailoverTest extends ClientTestBase {
 
     server.shedFraction = 0;
     sendUntilPreferredServerAnswers(client);
+  }
+
+  @Test
+  void enqueuesThatASheddingServerHasDeferredGoToAnotherAtOnce() throws Exception {
+    ExchangeClient client =
+        createClient(createFailoverOptions().setCallTimeout(MINUTE.multipliedBy(2)))
+            .getExchangeClient();
+    Request enqueue =
+        Request.newBuilder().setEnqueue(EnqueueRequest.newBuilder().setQueue("queue")).build();
+    Response.Builder refusal = createFailure(FailureCode.OVERLOADED);
+    refusal.getFailureBuilder().setRetryAfterMs(100_000);
+    List<FakeServer.OpenCall> calls = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      client.send(enqueue, reply -> {});
+      calls.add(server.takeCall());
+    }
+    calls.get(0).sendResponse(refusal);
+    calls.get(1).sendResponse(refusal);
+
+    new FakeServer.OpenCall(calls.get(2).request(), calls.get(2).stream(), /* shedFraction= */ 1)
+        .sendResponse(refusal);
+
+    waitUntil(() -> standby.getRequests(Request.OperationCase.ENQUEUE).size() >= 3);
   }
 
   @Test
