@@ -1,0 +1,47 @@
+# The faults at full size, second by second
+
+- Date: 2027-01-10
+- Summary: The slow server and the failed calls were faults of the client; a failover still waits for reconnections, and a total crash for its enqueues.
+
+## Method
+
+Three servers of 4 cores at the peak, on a machine of 32 cores. The workloads were shortened: a warm-up of 24 s, a tenth of the keys preloaded, and fewer or shorter faults. So these are diagnoses, and not runs of those files.
+Each figure is one run. A patch counted the unhealthy calls by operation, and each thread's CPU time came from `/proc`. No run had a violation or an interrupted job.
+
+Three of the first six runs had 17 to 27% of steal time, and are left out. They included the only run of the fleet's failover in `objects`, which never caught up.
+
+## Findings
+
+| Fault | Seen | Cause | Change |
+|---|---|---|---|
+| Total crash | 6,423 failed calls in its second second | A poll that is sent with a completion was ended after 1 s, and failed if no server had it | It is retried after the completion. Then 0 in four runs |
+| Total crash | Over 27 s | [The compilers](../decisions/cold-start-under-load.md) | 16.1 s in `packed` |
+| Throttled server | 19.8 s, with the survivors at 3 of their 8 cores. After 4 s, only enqueues were unhealthy | It deferred enqueues for up to 12 s before it gave up its roots. They kept their slots in windows that its congestion had shrunk. That is inferred from the timeline | A client drops the delays and its window when that server sends it away |
+| Distant server | Its weight fell after 6.7 s | Beside a returning peer, it seemed to have more load than the median | Only the peers of the highest weight count. Tested, not measured |
+| End of a pause | The weight went to 0, and 0.2 s later to 8 | Without peers a server takes everything | An excluded server starts from 0 |
+| Store outage, `objects` | Unhealthy for 11.6 s after its end, with 2.5 to 3.6 cores in the compilers | Code that had never met an outage | 8.0 s, which is the limit, with 1 to 1.9 cores. The new cache, the flags and a cheaper cycle were not separated |
+| Fleet, `packed` | Kill 3.6 s, pause 7.1 s, isolation 4.2 s; wait p99 2.5 s; 2.7% steal time | See below | None |
+
+## The fleet's failover
+
+A third of the completions are unhealthy for 2 to 3 s, and nearly all retried calls end in the third and fourth second. The survivors then use 7 to 8 of their 8 cores, of which the compilers take 0.4 to 1.4.
+About 9 CPU seconds go beyond the cycles, or 0.9 ms for each of the 10,000 connections. That includes the takeover, and was not profiled at this size.
+In a client's profile, three quarters of a handshake were the post-quantum key exchange, which stays. The pause had a second wave in its sixth second, which I did not explain.
+
+## Tried without a gain
+
+| Change | Result |
+|---|---|
+| No uncommon traps in the servers | A kill took 3.4 s either way, at 0.69 ms a cycle in place of 0.64 |
+| No uncommon traps in the generators, which used 14 to 16 cores in a kill | Their compilers still took 7 cores, and the kill 3.6 s. Not kept |
+| `TaskWindow` with a target of 500 or 300 ms | In the model of one saturated server in `objects`, the completion p99 stayed at 1.2 to 2.1 s |
+
+## Python
+
+A completion or an ack now leaves a silent server after four times its recent latency, but at least 1 s, and at most once a minute. Only its timeouts were tested.
+An interim `100 Continue` would be a true ping, but needs a timer for each request and a negotiation through proxies, and was not built.
+
+## Tests near their limits
+
+`ResumptionTest.deliveriesExpireOnTimeWhenServersAreAdded` exceeded its 3,000 ms in 1 of 120 other random sequences, with 3,271. Roots still move at its deadline, and a move gives holders 3 s.
+`DelayedBacklogTest.drainNeedsNoReadForEachMessage` had 1,245 to 2,993 of its 3,000 reads in eight. Neither was changed.
