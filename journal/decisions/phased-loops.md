@@ -93,6 +93,17 @@ That is within the noise, for a barrier, a wrapper around each socket and a new 
 
 Four times the batch saves a tenth, and the commands alone fall by 6%. Fewer wake-ups alone save nothing. [What remains](../measurements/front-end-cpu.md#after-the-tick) is spread over the code that each call runs.
 
+### In an overload
+
+One run offered 8,600 cycles/s to two servers of 2 cores, which were still compiling, with 4% of steal time. It shows no gain in CPU time at saturation, and no loss. Its weights changed and calls failed, so it does not measure the highest rate.
+
+| Tick | CPU, divided by the whole run's mean rate | Median cycles/s |
+|---|--:|--:|
+| 1 ms | 479 ± 18 | 4,673 |
+| 10 ms | 463 ± 11 | 5,726 |
+
+At the ordinary load, a command waited under 0.6 ms for admission on average, and both servers kept their full weights (one run in each layout).
+
 ## The decision
 
 A tick of 10 ms in both layouts: 15 ms saved at most 2% more, and doubled the added wait. It starts when a loop uses 15% of a core and ends below 8%, because a loop of the fleet may soon need less than the former threshold of 25%.

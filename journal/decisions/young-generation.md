@@ -23,4 +23,5 @@ A synthetic program on a heap of 2 GB replaced its live objects at a fourteenth 
 An earlier version of the program, which first allocated 1,300 MB without any garbage, had failures and full collections under every setting. So this does not protect against a heap that fills within one or two collections.
 
 The pause goal is above G1's 200 ms, because the open calls survive whatever the young generation's size. A smaller one would pause as long, and more often.
+A maximum of half the heap saved little in `objects`: 21 ms of collection a second against 23 on the other server of one run, with pauses of 82 ms against 69.
 On a small fleet with room in its heap, the young generation stayed at its maximum. No test covers these flags.

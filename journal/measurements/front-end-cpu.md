@@ -72,6 +72,7 @@ So **Java time** is the samples of the loops in Java code, divided by those in s
 | Huge pages for `malloc`, with Netty's pooled allocator and without its access checks | 5.28. BoringSSL was unchanged: 0.456 of the reference against 0.455 |
 | `MADV_COLLAPSE` on all private memory of one server, metaspace included | Its time was 1.01 to 1.10 of the other server's before, and 0.98 to 1.07 after. The heap and the code already have huge pages |
 | Loading a connection's 130 objects together before each read and response (4e85f6ce, reverted) | A response took 19.8 µs instead of 20.4, and a read 35.5 instead of 35.7, chosen at random for each call. So misses on those objects are not the cost |
+| Read buffers of at least 16 KiB, where Netty's shrink after small requests | 0.892 `recv` calls for each `send`, against 0.885 on the other server of the same run, in `objects` |
 | Longer prefetches for allocation | In a microbenchmark, allocating in a young generation of 1 GB costs about 35 ns a KB more than in one that fits in the cache. That is 1% of a cycle |
 
 ### What stands in the way
