@@ -32,6 +32,9 @@ A completion takes its queue's next task in the same call, unless a waiting queu
 
 My first version returned a process to the idle list inside the call. The call's timer could then still stop it, and never continue it. The loop now returns it after the timer has ended.
 
+A tester (a model) found three more mistakes. A fork of the child answered on the shared pipe, so each later task committed its predecessor's result. The child ran past its lease while the worker was stopped; the backup process now kills it.
+And SIGTERM to all processes failed the running attempts.
+
 ## Permanent errors
 
 A nack has a new field, `dead_letter`. The server treats the attempt as the last one, so ordered queues and groups need no new rule.

@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 import wayline
@@ -30,6 +31,24 @@ def raise_row_error(task):
 
 def exit_process(task):
     os._exit(3)
+
+
+def fork_and_return_key(task):
+    if not (child_id := os.fork()):
+        if task.body == b"write":
+            task.write_state(b"fork")
+        return sys.exit() if task.body == b"exit" else None
+    os.waitpid(child_id, 0)
+    assert task.read_state() is None
+    return wayline.Completion(task.key.encode())
+
+
+def wait_for_file(task):
+    path = Path(os.fsdecode(task.body))
+    path.with_suffix(".started").write_text(str(os.getpid()))
+    while not path.exists():
+        time.sleep(0.02)
+    return wayline.Completion(b"%d" % task.attempt)
 
 
 def hold_gil_and_lock(task):

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import os
 import secrets
+import signal
 import subprocess
 import sys
 import threading
@@ -216,13 +217,15 @@ def test_timeout_kills_only_the_process(client, create_queue, tmp_path, monkeypa
         wait_until(lambda: client.get_queue(key).dequeue(wait=1), timeout=TIMEOUT)
 
 
-def test_process_ends_with_its_killed_worker(cluster, create_queue, tmp_path):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_process_ends_before_its_key_is_free(cluster, create_queue, tmp_path, signal_number):
     queue, path = create_queue(), tmp_path / "lock"
     queue.enqueue(bytes(path), key=secrets.token_hex())
     source = (
         "import process_handlers, wayline\n"
         "worker = wayline.Worker(wayline.Client(), isolation='process')\n"
-        f"worker.register_handler({queue.name!r}, process_handlers.hold_gil_and_lock)\n"
+        "handler = process_handlers.hold_gil_and_lock\n"
+        f"worker.register_handler({queue.name!r}, handler, visibility=5)\n"
         "worker.run()"
     )
     environment = create_environment(
@@ -232,6 +235,39 @@ def test_process_ends_with_its_killed_worker(cluster, create_queue, tmp_path):
     with subprocess.Popen([sys.executable, "-c", source], env=environment) as worker:
         try:
             wait_until(path.with_suffix(".started").exists, timeout=TIMEOUT)
+            worker.send_signal(signal_number)
+            with queue.receive_task(wait=TIMEOUT):
+                assert is_lock_free(path)
         finally:
             worker.kill()
-    wait_until(lambda: is_lock_free(path), timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("body", [b"return", b"exit", b"write"])
+def test_fork_of_a_process_does_not_act_on_the_task(client, create_queue, body):
+    queue, keys = create_queue(), [secrets.token_hex() for _ in range(3)]
+    queue.enqueue_batch([wayline.NewMessage(body, key=key) for key in keys])
+    worker = wayline.Worker(client, isolation="process")
+    retry = RetryPolicy(max_attempts=1)
+    worker.register_handler(queue.name, process_handlers.fork_and_return_key, retry=retry)
+
+    def is_drained():
+        status = queue.get_status()
+        return status.ready_count + status.in_flight_count == 0
+
+    with start_worker(worker):
+        wait_until(is_drained, timeout=TIMEOUT)
+    assert [getattr(client.read_state(key), "data", b"").decode() for key in keys] == keys
+
+
+def test_process_finishes_after_a_signal_to_all_processes(client, create_queue, tmp_path):
+    queue, key, path = create_queue(), secrets.token_hex(), tmp_path / "finish"
+    queue.enqueue(bytes(path), key=key)
+    worker = wayline.Worker(client, isolation="process")
+    worker.register_handler(queue.name, process_handlers.wait_for_file)
+    id_path = path.with_suffix(".started")
+    with start_worker(worker):
+        wait_until(lambda: id_path.exists() and id_path.read_text(), timeout=TIMEOUT)
+        os.kill(int(id_path.read_text()), signal.SIGTERM)
+        path.touch()
+        wait_until(lambda: client.read_state(key), timeout=TIMEOUT)
+    assert client.read_state(key).data == b"1"

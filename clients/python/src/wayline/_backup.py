@@ -1,9 +1,10 @@
 """A process that extends a worker's tasks while a handler holds the GIL, and kills the worker if
 that handler is overdue.
 
-Each worker loop has a slot of shared memory with four records. The worker writes the renewal of its
-present task, and its open call that can deliver a task. The backup process writes the expiry that
-it last obtained, and its claim of an open call, whose delivery it then refunds. See
+Each worker loop has a slot of shared memory with five records. The worker writes the renewal of its
+present task, its handler's child process, and its open call that can deliver a task. The backup
+process writes the expiry that it last obtained, and its claim of an open call, whose delivery it
+then refunds. See
 journal/decisions/python-client.md and journal/bugs/python/python-gil-sibling-loop.md.
 """
 
@@ -43,8 +44,8 @@ from ._transport import Endpoint
 
 MAX_SLOT_COUNT = 4096
 _RECORD_BYTES = 8192
-_RECORDS_PER_SLOT = 4
-_RENEWAL, _EXPIRY, _CALL, _CLAIM = range(_RECORDS_PER_SLOT)
+_RECORDS_PER_SLOT = 5
+_RENEWAL, _EXPIRY, _CALL, _CLAIM, _PROCESS = range(_RECORDS_PER_SLOT)
 _HEARTBEAT_INDEX = MAX_SLOT_COUNT * _RECORDS_PER_SLOT
 _RECORD_HEADER = struct.Struct("II")  # The CRC-32 and the length of the JSON that follows.
 _POLL_INTERVAL = 0.1
@@ -52,6 +53,7 @@ _MIN_STALL_DURATION = 0.5
 _MIN_STALL_PER_POLL = 0.02
 # A worker that can run Python code exits by itself.
 _MIN_STALL_BEFORE_KILL = 2.0
+_KILL_MARGIN = 0.5
 _EXIT_TIMEOUT = 2.0
 _MIN_RESTART_INTERVAL = 5.0
 _PROGRAM = "import sys; sys.path.append(sys.argv[1]); import wayline._backup as b; b.run_backup()"
@@ -138,6 +140,12 @@ class Slot:
     def read_expiry(self, request: Request) -> float:
         record = self._read(_EXPIRY)
         return record["expires_at"] if record and record["fields"] == request.fields else -math.inf
+
+    def publish_process(self, process_id: int | None) -> None:
+        self._write(_PROCESS, {"id": process_id})
+
+    def read_process(self) -> int | None:
+        return (self._read(_PROCESS) or {}).get("id")
 
     def publish_call(self, path: str, fields: Json, visibility: float) -> None:
         """Precedes each attempt of a dequeue, or of a call with `next`."""
@@ -303,6 +311,8 @@ def run_backup() -> None:
     while _is_locked(settings["descriptor"]):
         refunder.refund_stalled_calls()
         renewer.start_overdue_renewals()
+        if not _is_running(settings["worker_id"]):
+            _kill_expiring_handlers(memory)
         if _is_stalled(memory) and any(map(_is_kill_due, _list_slots(memory))):
             _kill_worker(settings["worker_id"])
         time.sleep(_POLL_INTERVAL)
@@ -369,6 +379,15 @@ def _is_kill_due(slot: Slot) -> bool:
         return False
     expires_at = max(renewal["expires_at"], slot.read_expiry(Request(**renewal["request"])))
     return bool(min(read_clock(), expires_at) >= renewal["kill_at"])
+
+
+def _kill_expiring_handlers(memory: mmap.mmap) -> None:
+    """A stopped worker neither renews its tasks nor ends their handlers' processes."""
+    for slot in _list_slots(memory):
+        if (process_id := slot.read_process()) and (renewal := slot.read_renewal()):
+            expires_at = max(renewal["expires_at"], slot.read_expiry(Request(**renewal["request"])))
+            if read_clock() >= expires_at - min(_KILL_MARGIN, renewal["ttl"] / 3):
+                kill_tree(process_id)
 
 
 def _kill_worker(worker_id: int) -> None:

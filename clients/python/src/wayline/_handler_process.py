@@ -103,6 +103,8 @@ class _Child:
         self.has_succeeded = False
         marker = adopt_process(self.process)
         fields = {name: value for name, value in vars(task).items() if not name.startswith("_")}
+        if backup_slot := task._renewer._backup:
+            backup_slot.publish_process(self.process.pid)
         try:
             self._connection.send((pickle.dumps(MarkedJob(marker, handler)), fields))
             while isinstance(message := self._receive_message(), _TaskCall):
@@ -112,6 +114,9 @@ class _Child:
             raise HandlerProcessError(
                 f"the handler's process ended with exit code {self.process.exitcode}"
             ) from None
+        finally:
+            if backup_slot:
+                backup_slot.publish_process(None)
         if isinstance(message, _Failure):
             raise message.error from RemoteTracebackError(message.text)
         self.has_succeeded = True
@@ -172,6 +177,7 @@ class _RemoteTask:
         vars(self).update(fields)
         self._connection: Connection | None = connection
         self._lock = threading.Lock()
+        self._process_id = os.getpid()
 
     def add_loss_callback(self, callback: Callable[[], object]) -> None:
         raise TypeError('with isolation="process", a loss kills the process, so no callback runs')
@@ -190,6 +196,8 @@ class _RemoteTask:
             tuple(_make_portable(value, is_download) for value in args),
             {key: _make_portable(value, is_download) for key, value in kwargs.items()},
         )
+        if os.getpid() != self._process_id:  # It shares the connection.
+            raise LeaseLostError("the task belongs to the parent of this fork", "FENCED")
         with self._lock:
             if not self._connection:
                 raise LeaseLostError("the task's handler has returned", "FENCED")
@@ -215,6 +223,9 @@ def _make_portable(value: Any, is_path: bool = False) -> Any:
 
 def _serve_calls(connection: Connection, lifeline: Connection) -> None:
     _exit_with_parent(lifeline)
+    # A service manager signals every process, and the worker then lets its handlers finish.
+    # Unlike SIG_IGN, a function is not inherited by subprocesses.
+    signal.signal(signal.SIGTERM, lambda *_: None)
     with contextlib.suppress(EOFError):
         while True:
             job, fields = connection.recv()
@@ -222,13 +233,16 @@ def _serve_calls(connection: Connection, lifeline: Connection) -> None:
             result: Completion | _Failure
             try:
                 handler = pickle.loads(job)
-                signal.signal(signal.SIGTERM, signal.SIG_DFL)  # An import can have changed it.
                 value = handler(task)
+                if os.getpid() != task._process_id:
+                    return
                 check_finished(value)
                 completion = create_completion(value)
                 state = _make_portable(completion.state)
                 result = Completion(state, follow_ups=list(completion.follow_ups))
             except BaseException as error:
+                if os.getpid() != task._process_id:
+                    raise
                 result = _create_failure(error)
             task._end_calls()
             connection.send(result)

@@ -86,6 +86,7 @@ class HandlerWork:
         self.call_id = f"{_CALL_ID_PREFIX}-{os.getpid()}-{next(_call_numbers)}"
         self.processes = ProcessTree()
         self.created_pools: list[object] = []
+        self.handler_process: BaseProcess | None = None
         self._jobs: set[object] = set()
         self._cancelled_jobs: set[object] = set()
         self._max_job_count = 0
@@ -134,6 +135,8 @@ class HandlerWork:
         return f"{self.call_id}-pool"
 
     def terminate_own_pools(self) -> None:
+        if self.handler_process:
+            self.handler_process.kill()
         for job in self._jobs.copy():
             if isinstance(job, PoolJob) and job.is_running():
                 job.terminate_own_pool()
@@ -171,6 +174,7 @@ def adopt_process(process: BaseProcess) -> str:
     work = _get_current_work()
     assert work
     work.has_marked_process = True
+    work.handler_process = process
     work.add_job(process)
     return work.call_id
 
