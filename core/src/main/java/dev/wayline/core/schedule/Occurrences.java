@@ -42,7 +42,9 @@ public final class Occurrences {
           e);
     }
     try {
-      localTimes = ExecutionTime.forCron(PARSER.parse(schedule.getCron()).validate());
+      // The library takes SUN for 7, and so refuses a range that starts with it.
+      String cron = schedule.getCron().replaceAll("(?i)SUN-", "0-");
+      localTimes = ExecutionTime.forCron(PARSER.parse(cron).validate());
       checkArgument(findNext(0) != NEVER, "No date matches it");
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
