@@ -1,6 +1,10 @@
 package dev.wayline.simulation;
 
 import com.google.protobuf.Message;
+import dev.wayline.api.v1.PutScheduleRequest;
+import dev.wayline.api.v1.BackfillScheduleRequest;
+import dev.wayline.api.v1.DeleteScheduleRequest;
+import dev.wayline.api.v1.ListSchedulesRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.FailureCode;
@@ -27,6 +31,7 @@ final class Administrator {
     DELETE_QUEUE,
     GET_QUEUE,
     LIST_QUEUES,
+    USE_SCHEDULE,
     GET_ROUTING_TABLE,
     GET_CLUSTER_STATUS
   }
@@ -73,6 +78,7 @@ final class Administrator {
       case DELETE_QUEUE -> sendCall(DeleteQueueRequest.newBuilder().setQueue(queue));
       case GET_QUEUE -> sendCall(GetQueueRequest.newBuilder().setQueue(queue));
       case LIST_QUEUES -> sendCall(ListQueuesRequest.newBuilder());
+      case USE_SCHEDULE -> sendCall(drawScheduleCall(queue));
       case GET_ROUTING_TABLE -> sendCall(GetRoutingTableRequest.newBuilder());
       case GET_CLUSTER_STATUS -> sendCall(GetClusterStatusRequest.newBuilder());
     }
@@ -87,6 +93,27 @@ final class Administrator {
               workload.scheduleStep(
                   () -> sendCall(RevokeRequest.newBuilder().setKey(key).setToken(token)));
             });
+  }
+
+  /** The checker would take a task for a phantom, so none occurs. {@code ScheduleTest} has those. */
+  private Message.Builder drawScheduleCall(String queue) {
+    String name = "schedule";
+    return switch (random.nextInt(5)) {
+      case 0 -> ListSchedulesRequest.newBuilder();
+      case 1 -> DeleteScheduleRequest.newBuilder().setSchedule(name);
+      case 2 ->
+          BackfillScheduleRequest.newBuilder()
+              .setSchedule(name)
+              .setFirstDate("2019-01-01")
+              .setLastDate("2019-12-31");
+      default ->
+          PutScheduleRequest.newBuilder()
+              .setSchedule(name)
+              .setCron("0 0 29 2 *")
+              .setTimeZone("UTC")
+              .setQueue(queue)
+              .setKey(name);
+    };
   }
 
   private ConfigureQueueRequest.Builder drawConfiguration(String queue) {
