@@ -1,12 +1,10 @@
 package dev.wayline.simulation;
 
 import com.google.protobuf.Message;
-import dev.wayline.api.v1.PutScheduleRequest;
 import dev.wayline.api.v1.BackfillScheduleRequest;
-import dev.wayline.api.v1.DeleteScheduleRequest;
-import dev.wayline.api.v1.ListSchedulesRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.DeleteScheduleRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
@@ -14,7 +12,9 @@ import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetRoutingTableRequest;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.api.v1.ListSchedulesRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.PutScheduleRequest;
 import dev.wayline.api.v1.RedriveQueueRequest;
 import dev.wayline.api.v1.RevokeRequest;
 import dev.wayline.api.v1.UpdateQueueSettingsRequest;
@@ -95,7 +95,9 @@ final class Administrator {
             });
   }
 
-  /** The checker would take a task for a phantom, so none occurs. {@code ScheduleTest} has those. */
+  /**
+   * The checker would take a task for a phantom, so none occurs. {@code ScheduleTest} has those.
+   */
   private Message.Builder drawScheduleCall(String queue) {
     String name = "schedule";
     return switch (random.nextInt(5)) {

@@ -129,6 +129,8 @@ final class FeatureLevelTest {
     cluster.startAllServers();
     scheduler.runForMillis(85_000);
     scheduler.setFencedProcess(paused);
+    // A server of that level would not give way to the other side, as this one does.
+    cluster.setEverySideServing(true);
     cluster.setStoreRequestFilter(
         (process, request) ->
             !process.equals(paused) || !request.names().contains(ObjectNames.MEMBERS));
