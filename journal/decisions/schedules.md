@@ -14,4 +14,7 @@ A user's scheduler was a task that enqueued itself with a delay. Deleting that t
 | What about overlap? | The tasks share a key | A setting to skip an occurrence while another runs: it would break "exactly once" |
 | Who handles daylight saving time? | `Occurrences`. cron-utils only matches local times, in UTC | The library's own handling: its rules are not documented, and so could not be promised |
 
+**My first version lost data.** A destination's high-water mark was keyed by the source's digest and index, which the catalog shares with shard 0, and in `packed` the catalog had never relayed before. Whichever had the lower numbers was dropped as a duplicate.
+My tests had schedules alone, and the random seeds have none that fire; a tester (a model) found it on real processes.
+
 `core` had no access to `java.time`, so that it could read no clock. One class may now use it, and the architecture test forbids `now` and the system's zone.

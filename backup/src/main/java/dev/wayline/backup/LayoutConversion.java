@@ -409,7 +409,7 @@ final class LayoutConversion {
                     .getPartition(
                         outgoing.getPartition(), outgoing.getInShard(), outgoing.getShardTier()));
         RootId source = outbox.root.id();
-        RowKey markKey = Inbox.toMarkKey(source.toRef(), outgoing.getChannel());
+        RowKey markKey = Inbox.toMarkKey(sourceFormat, source.toRef(), outgoing.getChannel());
         if (row.getKey().getLastLong()
             > acceptedNumbers.getOrDefault(new Mark(destination, markKey), 0L)) {
           Entry.Builder entry =

@@ -12,6 +12,7 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Relay.Part;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.NewBatches;
 import dev.wayline.core.proto.Reply;
@@ -68,8 +69,11 @@ public final class Inbox {
   }
 
   /** Returns the row key of the high-water mark for one channel of {@code source}. */
-  public static RowKey toMarkKey(RootRef source, long channel) {
-    return toMarkKey(source.getHigh() ^ channel, source.getLow() + source.getIndex());
+  public static RowKey toMarkKey(Format format, RootRef source, long channel) {
+    // Only its kind tells the catalog from shard 0. In `objects`, stored marks have the index 0.
+    boolean isBesideShards = source.getKind() == RootRef.Kind.CATALOG && format.getShardCount() > 0;
+    return toMarkKey(
+        source.getHigh() ^ channel, isBesideShards ? -1 : source.getLow() + source.getIndex());
   }
 
   boolean isStaging() {
@@ -82,7 +86,8 @@ public final class Inbox {
     }
     List<Command.Relay> relays = RelayRules.listRelays(call.getCommand());
     List<RowKey> markKeys = new ArrayList<>(relays.size());
-    relays.forEach(relay -> markKeys.add(toMarkKey(relay.getSource(), relay.getChannel())));
+    relays.forEach(
+        relay -> markKeys.add(toMarkKey(root.getFormat(), relay.getSource(), relay.getChannel())));
     readMarks(
         call,
         markKeys,
