@@ -43,6 +43,12 @@ def fork_and_return_key(task):
     return wayline.Completion(task.key.encode())
 
 
+def watch_lease(task):
+    threading.Thread(target=task.wait_for_loss, daemon=True).start()
+    assert not task.wait_for_loss(0.5)
+    return wayline.Completion(b"done")
+
+
 def wait_for_file(task):
     path = Path(os.fsdecode(task.body))
     path.with_suffix(".started").write_text(str(os.getpid()))

@@ -271,3 +271,12 @@ def test_process_finishes_after_a_signal_to_all_processes(client, create_queue, 
         path.touch()
         wait_until(lambda: client.read_state(key), timeout=TIMEOUT)
     assert client.read_state(key).data == b"1"
+
+
+def test_thread_that_waits_for_a_loss_blocks_no_call(client, create_queue):
+    queue, key = create_queue(), secrets.token_hex()
+    queue.enqueue(b"", key=key)
+    worker = wayline.Worker(client, isolation="process", grace_period=0)
+    worker.register_handler(queue.name, process_handlers.watch_lease)
+    with start_worker(worker):
+        wait_until(lambda: client.read_state(key), timeout=TIMEOUT)

@@ -11,17 +11,20 @@ import os
 import pickle
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
+from ._clock import read_clock
 from ._error_text import format_error
 from ._errors import LeaseLostError
 from ._handler_results import check_finished, create_completion
 from ._handler_work import adopt_process, record_work
 from ._models import Completion
 from ._process_marker import MarkedJob
+from ._protocol import compute_wait_deadline
 from ._task import Task
 
 _EXIT_TIMEOUT = 5.0
@@ -181,6 +184,17 @@ class _RemoteTask:
 
     def add_loss_callback(self, callback: Callable[[], object]) -> None:
         raise TypeError('with isolation="process", a loss kills the process, so no callback runs')
+
+    def wait_for_loss(self, timeout: float | None = None) -> bool:
+        """Polls, because a call that waits would keep the connection from the other threads."""
+        deadline = compute_wait_deadline(timeout)
+        with contextlib.suppress(LeaseLostError):  # The handler has returned.
+            while not self._call_task("wait_for_loss", 0):
+                if (remaining := deadline - read_clock()) <= 0:
+                    return False
+                time.sleep(min(remaining, _POLL_INTERVAL))
+            return True
+        return False
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_") or not hasattr(Task, name):
