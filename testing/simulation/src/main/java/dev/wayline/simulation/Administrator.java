@@ -78,7 +78,7 @@ final class Administrator {
       case DELETE_QUEUE -> sendCall(DeleteQueueRequest.newBuilder().setQueue(queue));
       case GET_QUEUE -> sendCall(GetQueueRequest.newBuilder().setQueue(queue));
       case LIST_QUEUES -> sendCall(ListQueuesRequest.newBuilder());
-      case USE_SCHEDULE -> sendCall(drawScheduleCall(queue));
+      case USE_SCHEDULE -> useSchedule(queue);
       case GET_ROUTING_TABLE -> sendCall(GetRoutingTableRequest.newBuilder());
       case GET_CLUSTER_STATUS -> sendCall(GetClusterStatusRequest.newBuilder());
     }
@@ -98,24 +98,33 @@ final class Administrator {
   /**
    * The checker would take a task for a phantom, so none occurs. {@code ScheduleTest} has those.
    */
-  private Message.Builder drawScheduleCall(String queue) {
+  private void useSchedule(String queue) {
     String name = "schedule";
-    return switch (random.nextInt(5)) {
-      case 0 -> ListSchedulesRequest.newBuilder();
-      case 1 -> DeleteScheduleRequest.newBuilder().setSchedule(name);
-      case 2 ->
-          BackfillScheduleRequest.newBuilder()
-              .setSchedule(name)
-              .setFirstDate("2019-01-01")
-              .setLastDate("2019-12-31");
-      default ->
-          PutScheduleRequest.newBuilder()
-              .setSchedule(name)
-              .setCron("0 0 29 2 *")
-              .setTimeZone("UTC")
-              .setQueue(queue)
-              .setKey(name);
-    };
+    sendCalls(
+        List.of(
+            PutScheduleRequest.newBuilder()
+                .setSchedule(name)
+                .setCron("0 0 29 2 *")
+                .setTimeZone("UTC")
+                .setQueue(queue)
+                .setKey(name),
+            BackfillScheduleRequest.newBuilder()
+                .setSchedule(name)
+                .setFirstDate("2019-01-01")
+                .setLastDate("2019-12-31"),
+            ListSchedulesRequest.newBuilder(),
+            DeleteScheduleRequest.newBuilder().setSchedule(name)));
+  }
+
+  private void sendCalls(List<Message.Builder> operations) {
+    if (operations.isEmpty()) {
+      sendNextCall();
+    } else {
+      List<Message.Builder> remaining = operations.subList(1, operations.size());
+      workload
+          .createCall(operations.getFirst())
+          .start(_ -> workload.scheduleStep(() -> sendCalls(remaining)));
+    }
   }
 
   private ConfigureQueueRequest.Builder drawConfiguration(String queue) {

@@ -108,6 +108,34 @@ final class ScheduleTest {
             Instant.parse("2019-01-01T02:00:00Z"), Instant.parse("2019-01-02T02:00:00Z"));
   }
 
+  /** Each shard relays the follow-ups of its groups, with numbers like the catalog's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "second", "third"})
+  void tasksAndTheFollowUpsOfEveryRootAllArrive(String queue) {
+    putSchedule("nightly", "0 2 * * *", queue);
+    int groupCount = 64;
+    for (int index = 0; index < groupCount; index++) {
+      Request.Builder create = Request.newBuilder();
+      create
+          .getCreateGroupBuilder()
+          .setGroup("group" + index)
+          .setRequestId("create")
+          .addFollowUpsBuilder()
+          .setQueue(queue);
+      Request.Builder close = Request.newBuilder();
+      close.getCloseGroupBuilder().setGroup("group" + index).setRequestId("close");
+      for (var request :
+          List.of(newBackfill("nightly", "2019-01-01", "2019-01-01"), create, close)) {
+        assertThat(sendRequest(request).hasFailure()).isFalse();
+      }
+    }
+    script.scheduler.runForMillis(5000);
+
+    Request.Builder getQueue = Request.newBuilder();
+    getQueue.getGetQueueBuilder().setQueue(queue);
+    assertThat(sendRequest(getQueue).getGetQueue().getReadyCount()).isEqualTo(2 * groupCount);
+  }
+
   @Test
   void servesTheMaximumOfSchedulesAndRefusesMore() {
     for (int index = 0; index < Limits.MAX_SCHEDULE_COUNT; index++) {
@@ -144,6 +172,10 @@ final class ScheduleTest {
   }
 
   private Response putSchedule(String name, String cron) {
+    return putSchedule(name, cron, QUEUE);
+  }
+
+  private Response putSchedule(String name, String cron, String queue) {
     return sendRequest(
         Request.newBuilder()
             .setPutSchedule(
@@ -151,7 +183,7 @@ final class ScheduleTest {
                     .setSchedule(name)
                     .setCron(cron)
                     .setTimeZone("UTC")
-                    .setQueue(QUEUE)
+                    .setQueue(queue)
                     .setKey(name)
                     .setBody(ByteString.copyFromUtf8("body"))
                     .setRequestId("request" + ++requestCount)));
