@@ -6,13 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed parts for one destination. Each relay starts with the oldest part, as {@link
- * RelayRules} requires. So a second open relay repeats the parts of the first.
+ * The committed parts for one destination. At most one relay is open, and each starts with the
+ * oldest part, as {@link RelayRules} requires.
  */
 final class RelayQueue {
   static final int MAX_RELAY_BYTES = 4 << 20;
@@ -20,14 +19,11 @@ final class RelayQueue {
   /** The destination may write an object for each message, and accepts all or none of them. */
   static final int MAX_RELAY_MESSAGE_COUNT = Limits.MAX_BATCH_COUNT;
 
-  /** Limits the bytes that two open relays send twice. */
-  private static final int MAX_OVERLAP_BYTES = 256 << 10;
-
   final Destination destination;
   boolean isAwaitingTurn;
 
   private final Queue<OutgoingPart> parts = new ArrayDeque<>(4);
-  private int openRelayCount;
+  private int sentCount;
   private boolean isUrgent;
 
   record Destination(RootId root, long channel) {
@@ -59,29 +55,13 @@ final class RelayQueue {
     isUrgent |= part.header.getIsMove();
   }
 
-  /** Returns whether it has neither a part nor an open relay. */
   boolean isEmpty() {
-    return parts.isEmpty() && openRelayCount == 0;
+    return parts.isEmpty();
   }
 
   /** Returns whether there are parts, and no open relay. */
   boolean isReady() {
-    return openRelayCount == 0 && !parts.isEmpty();
-  }
-
-  /** Returns whether a few moves wait behind an open relay of moves, which takes 1.5 writes. */
-  boolean canOverlap() {
-    if (openRelayCount != 1 || !isUrgent) {
-      return false;
-    }
-    int byteCount = 0;
-    for (OutgoingPart part : parts) {
-      byteCount += part.byteCount;
-      if (!part.header.getIsMove() || byteCount > MAX_OVERLAP_BYTES) {
-        return false;
-      }
-    }
-    return !parts.isEmpty();
+    return sentCount == 0 && !parts.isEmpty();
   }
 
   /**
@@ -96,7 +76,7 @@ final class RelayQueue {
     return parts.stream().anyMatch(isMatch);
   }
 
-  /** Returns the parts to relay until the destination confirms them. There must be a part. */
+  /** Returns the parts to relay until the destination confirms them. The queue must be ready. */
   List<OutgoingPart> startRelay() {
     List<OutgoingPart> sentParts = new ArrayList<>();
     int byteCount = 0;
@@ -109,22 +89,15 @@ final class RelayQueue {
       byteCount += part.byteCount;
       messageCount += part.header.getMessageCount();
     }
-    openRelayCount++;
-    isUrgent = sentParts.size() < parts.size();
+    sentCount = sentParts.size();
+    isUrgent = sentCount < parts.size();
     return sentParts;
   }
 
-  boolean isConfirmed(OutgoingPart part) {
-    return parts.isEmpty() || part.number < parts.element().number;
-  }
-
-  /** Ends an open relay, and drops those of its parts that the other has not confirmed. */
-  void confirmRelay(List<OutgoingPart> sentParts, Consumer<OutgoingPart> onConfirmed) {
-    for (OutgoingPart part : sentParts) {
-      if (!isConfirmed(part)) {
-        onConfirmed.accept(parts.remove());
-      }
+  /** Drops the parts of the open relay. */
+  void confirmRelay() {
+    for (; sentCount > 0; sentCount--) {
+      parts.remove();
     }
-    openRelayCount--;
   }
 }
