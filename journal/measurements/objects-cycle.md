@@ -38,7 +38,7 @@ The [fleet's profile](where-the-time-goes.md) had 914 µs a cycle before the tic
 |---|--:|---|
 | Store client | 220 | [20 less](../decisions/s3-client.md#responses-and-signatures-without-objects). The kernel has 65, TLS records 25 and handshakes 30 |
 | Peer links | 100 | [Four fifths of the forwards are gone](../decisions/owner-routing.md#hints-for-consumers) |
-| Collector | 46 | A key that was used once leaves after 600 ms instead of 3 s (`KeyRetention`). In `packed` the collector has 18 |
+| Collector | 46 | A key that was used once leaves after 600 ms instead of 3 s (`KeyRetention`). Its share of the loops' time fell from 6.7 to 5.8% at 0.4 of the fleet, one run each, but the collector's flags also changed between them. In `packed` the collector has 18 |
 | Building and dropping a key's root | 15 | Nothing. An earlier profile's 117 included routing and the read's `send` |
 
 A cycle makes 3.4 to 3.6 store requests: 3 on its key, 0.15 renewals, 0.13 for partitions and items, and the rest for checks, hedges and large values.
