@@ -13,13 +13,18 @@ The virtual clock had the same excess, so I timed each command and load there (`
 | A commit, for 38% of the batches | A new client's batch starts at partition 0, which counted itself as overloaded. 1,000 tasks became one part of 512 KB and a short one, which was not split and stayed there | Parts have equal sizes. A batch that is split anyway is redirected only at twice the load |
 | 59 ms | The key's read, and the check of the rollback marker beside it | The source asks the keys' owners to read them during its own commit, with one command for each loop |
 | 52 ms | The check after the key's first write | Reads start every 10 ms instead of 25 while 24 requests wait. A stale one is repeated before a write decides |
-| About 40 ms | One relay at a time to each partition, each of which takes as long as the interval between batches | None yet |
+| About 40 ms | One relay at a time to each partition, each of which takes as long as the interval between batches | A second relay of moves may overlap the first, and repeats its parts. **Reverted;** see below |
 
 | Build, each with those above it | Cycle p50 / p99, ms | Key's load; its first commit | Store reads a cycle |
 |---|---|---|--:|
 | Before | 507 / 804 | 59; 117 | 1.05 |
 | Keys read ahead, and earlier checks | 434 / 693 | Hidden; 100 | 1.13 |
 | Equal parts, and no redirect | 426 / 678 | Hidden; 101 | 1.09 |
+| A stale marker read again, and overlapping relays | 380 / 1,191; with another seed 375 / 613 | Not timed | 1.06 |
+
+The last row's two changes were not measured apart, and its high p99 is unexplained; three later windows of the other seed had 625 to 642 ms.
+"Let a second relay of moves overlap the first" is committed and reverted, because it never had a clean run of the simulation suite: its one complete run had two failures, in tests that also failed without it.
+It passed 150 random seeds. With it, 0.4 of the fleet over HTTP on a busy machine had a cycle of 531 / 919 ms, against 555 / 875 some commits earlier.
 
 **Wrong guess.** I raised the redirect's limit first, and 60% of the batches were still redirected. The short part was the cause. The price of the fix is that one partition's slow write now delays every batch.
 
@@ -51,7 +56,7 @@ A cycle makes 3.4 to 3.6 store requests: 3 on its key, 0.15 renewals, 0.13 for p
 ## The whole fleet
 
 One run of each on a host where the generators took 0.65 to 0.77 ms a cycle, against 0.51 in the profile above. The windows were 25 s after 30 s of warm-up.
-"Before" has the tick, and "after" has everything here but the change to relays. No run had a violation.
+"Before" has the tick, and "after" has everything here but the overlapping relays. No run had a violation.
 
 | Run | Build | Cycles/s | CPU a cycle, ms | Cycle p50 / p99, ms | Steal time, % |
 |---|---|--:|--:|---|--:|
