@@ -35,6 +35,7 @@ public final class JobCycleModel {
   private static final int PARENT_WORKER_COUNT = 32;
   private static final int FOLLOW_UP_QUEUE_COUNT = 40;
   private static final int INITIAL_ENQUEUE_CONCURRENCY = 8;
+  private static final int FIRST_PAUSE_MILLIS = 8000;
   private static final ByteString ZEROS = ByteString.copyFrom(new byte[20_000]);
 
   final Simulation simulation;
@@ -76,6 +77,9 @@ public final class JobCycleModel {
     }
     if (options.rateFactor > 0) {
       client.scheduler.scheduleMillis(1000, this::enqueueBatch);
+    }
+    if (options.pauseIntervalMillis > 0) {
+      client.scheduler.scheduleMillis(FIRST_PAUSE_MILLIS, () -> pauseServers(0));
     }
     if (options.slowdownSecond > 0) {
       client.scheduler.scheduleMillis(
@@ -156,6 +160,7 @@ public final class JobCycleModel {
         .getGetClusterStatus()
         .getServersList()
         .stream()
+        .filter(ServerStatus::getReachable)
         .map(ServerStatus::getShareEighths)
         .toList();
   }
@@ -163,6 +168,15 @@ public final class JobCycleModel {
   /** Changes a positive {@code --rate-factor} to another. */
   void setRateFactor(double rateFactor) {
     options.rateFactor = rateFactor;
+  }
+
+  private void pauseServers(int index) {
+    simulation
+        .cluster
+        .getProcesses()
+        .get(index % options.serverCount)
+        .pauseForMillis(random.nextInt(options.pauseMillis / 2, options.pauseMillis));
+    client.scheduler.scheduleMillis(options.pauseIntervalMillis, () -> pauseServers(index + 1));
   }
 
   private void storeInitialTasks() {

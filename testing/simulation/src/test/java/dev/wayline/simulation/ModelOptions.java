@@ -35,6 +35,12 @@ final class ModelOptions {
       description = "Server i of n costs 1 + X * i / n times as much.")
   double slowdownSpread;
 
+  @Option(names = "--pause-interval", description = "Pauses the next server after each N ms.")
+  int pauseIntervalMillis;
+
+  @Option(names = "--pause", description = "The longest such pause in ms. The shortest is half.")
+  int pauseMillis = 2500;
+
   @Option(names = "--shards")
   int shardCount = 64;
 

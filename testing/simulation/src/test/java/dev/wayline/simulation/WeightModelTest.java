@@ -2,6 +2,7 @@ package dev.wayline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,6 +46,21 @@ final class WeightModelTest {
     }
 
     assertThat(model.measureFigures(5).get("busiest_loop")).isGreaterThan(0.99);
+  }
+
+  @Test
+  void serversThatPauseInTurnKeepTheirRoots() {
+    JobCycleModel model =
+        startModel("--servers 4 --rate 100 --layout packed --pause-interval 3000");
+    model.measureFigures(40);
+    long conflictCount = model.simulation.cluster.sumCounter(Counter.CAS_CONFLICTS);
+
+    for (int interval = 0; interval < 8; interval++) {
+      assertThat(model.measureFigures(2).get("lost_leases")).isZero();
+      assertThat(model.listWeights()).containsOnly(8);
+    }
+
+    assertThat(model.simulation.cluster.sumCounter(Counter.CAS_CONFLICTS)).isEqualTo(conflictCount);
   }
 
   @Test

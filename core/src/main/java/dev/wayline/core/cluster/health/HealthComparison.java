@@ -22,6 +22,9 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
 
   private static final long OVERLOADED_DELAY_MILLIS = 150;
 
+  /** A store that is this slow for most servers is uneven too, and a move would add to its load. */
+  private static final long SLOW_STORE_MILLIS = 250;
+
   private static final long LAG_MARGIN_MILLIS = 20;
   private static final long LATENCY_MARGIN_MILLIS = 50;
   private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
@@ -65,7 +68,8 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
     long fasterCount =
         peers.stream()
             .map(Heartbeat::getHealth)
-            .filter(peer -> getDelayMillis(peer) < delayMillis / 4)
+            .filter(
+                peer -> getDelayMillis(peer) < Math.min(OVERLOADED_DELAY_MILLIS, delayMillis / 4))
             .filter(peer -> peer.getCommandsPerTick() >= commandCount)
             .count();
     return delayMillis >= SATURATED_DELAY_MILLIS
@@ -113,6 +117,7 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
     // A write's result waits for its loop too.
     long marginMillis = LATENCY_MARGIN_MILLIS + own.getLoopLagMs();
     if (peerStoreMicros > 0
+        && peerStoreMicros < 1000 * SLOW_STORE_MILLIS
         && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * marginMillis) {
       return describeExcess(
           "store latency", own.getStoreLatencyUs() / 1000, peerStoreMicros / 1000);

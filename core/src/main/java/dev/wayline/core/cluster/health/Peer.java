@@ -79,6 +79,10 @@ public final class Peer {
     return silentTickCount >= UNREACHABLE_TICK_COUNT;
   }
 
+  public int getSilentTickCount() {
+    return silentTickCount;
+  }
+
   public boolean isUnroutable(Collection<Peer> relays) {
     return unreachableTickCount >= NO_ROUTE_TICK_COUNT && findRoute(relays).isEmpty();
   }
@@ -147,11 +151,11 @@ public final class Peer {
   }
 
   /** An overloaded server allows a longer silence, because a false failover would add load. */
-  public void countTick(boolean isOverloaded) {
+  public void countTick(boolean isOverloaded, PauseHistory pauses) {
     ticksSinceListing++;
+    int tickCount = isOverloaded ? OVERLOADED_UNREACHABLE_TICK_COUNT : UNREACHABLE_TICK_COUNT;
     isReachable &=
-        ++silentTickCount
-            < (isOverloaded ? OVERLOADED_UNREACHABLE_TICK_COUNT : UNREACHABLE_TICK_COUNT);
+        ++silentTickCount < (pauses.isGeneral() ? PauseHistory.MAX_PAUSE_TICK_COUNT : tickCount);
     unreachableTickCount = isReachable ? 0 : unreachableTickCount + 1;
   }
 

@@ -60,6 +60,7 @@ public final class WeightController {
   /** Without the ticks of the warm-up. */
   private long tickCount;
 
+  private boolean arePausesGeneral;
   private boolean isStopping;
   private long leaveStartTick;
   private long leaveTickCount;
@@ -96,6 +97,11 @@ public final class WeightController {
   /** Returns whether the cluster is busy, and this server cannot replace a peer yet. */
   public boolean isJoining() {
     return stage == Stage.WARMING_UP || stage == Stage.TAKING_ROOTS;
+  }
+
+  /** While the servers pause in turn, each looks faulty for a moment, so no weight falls. */
+  public void setPausesGeneral(boolean arePausesGeneral) {
+    this.arePausesGeneral = arePausesGeneral;
   }
 
   /** Starts again from 0, because the peers have taken this server's roots over. */
@@ -191,8 +197,8 @@ public final class WeightController {
   private void adjustWeight(HealthComparison comparison, List<Heartbeat> owners) {
     String fault = comparison.findFault(weight);
     faultyTickCount = fault == null ? 0 : faultyTickCount + 1;
-    boolean isWarm = tickCount > COLD_TICK_COUNT;
-    boolean mayGiveUp = isWarm && hasFewMoves(owners);
+    boolean mayLower = tickCount > COLD_TICK_COUNT && !arePausesGeneral;
+    boolean mayGiveUp = mayLower && hasFewMoves(owners);
     // After a decrease, the delay is still that of the backlog.
     int slowerStep =
         mayGiveUp && hasRisen && comparison.isFarSlowerThanPeers() ? FAR_SLOWER_STEP : 1;
@@ -201,7 +207,7 @@ public final class WeightController {
     if (fault != null && faultyTickCount >= FAULTY_TICK_COUNT && mayGiveUp) {
       lowerWeight(0, fault);
     } else if (slowerTickCount >= SLOWER_TICK_COUNT
-        && (mayGiveUp || (isWarm && weight > MIN_USEFUL_WEIGHT))) {
+        && (mayGiveUp || (mayLower && weight > MIN_USEFUL_WEIGHT))) {
       int estimate = Math.max(comparison.estimateWeight(), MIN_USEFUL_WEIGHT);
       lowerWeight(Math.clamp(weight - 1, 0, estimate), comparison.describeDelay());
     } else if (fault != null) {

@@ -3,6 +3,7 @@ package dev.wayline.core.cluster.membership;
 import com.google.common.collect.Sets;
 import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.cluster.health.LoopProbes;
+import dev.wayline.core.cluster.health.PauseHistory;
 import dev.wayline.core.cluster.health.Peer;
 import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.expiry.InputProgress;
@@ -44,6 +45,7 @@ final class HeartbeatExchange {
   private final LoopProbes probes;
   private final PeerAdmission admission;
   private final Listener listener;
+  private final PauseHistory pauses = new PauseHistory();
   private final Map<String, Peer> peers = new TreeMap<>();
   private long heartbeatCount;
   private long lossMillis = Long.MIN_VALUE;
@@ -166,12 +168,17 @@ final class HeartbeatExchange {
     return peer != null && peer.processId == member.getProcessId() && peer.isAbandoned();
   }
 
+  boolean arePausesGeneral() {
+    return pauses.isGeneral();
+  }
+
   void countTick(boolean isOverloaded) {
+    pauses.countTick(peers.size());
     List<String> seedAddresses = storage.config().seedAddresses();
     peers.values().removeIf(peer -> peer.mayBeForgotten() && !seedAddresses.contains(peer.address));
     for (Peer peer : peers.values()) {
       boolean wasReachable = peer.isReachable();
-      peer.countTick(isOverloaded);
+      peer.countTick(isOverloaded, pauses);
       if (wasReachable && !peer.isReachable()) {
         recordLoss(peer);
       }
@@ -305,6 +312,9 @@ final class HeartbeatExchange {
       if (heartbeat.getAddress().equals(peer.address)) {
         boolean isKnownProcess = heartbeat.getProcessId() == peer.heartbeat.getProcessId();
         peer.progress.recordResponse(isKnownProcess, loop.getMonotonicMillis());
+        if (isKnownProcess) {
+          pauses.recordResponse(peer.address, peer.getSilentTickCount());
+        }
         peer.markReachable();
         if (heartbeat.getHasNoRoute() && !peer.hasNoRoute && isKnownProcess) {
           recordLoss(peer);

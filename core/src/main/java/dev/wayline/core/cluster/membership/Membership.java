@@ -314,7 +314,7 @@ public final class Membership {
   }
 
   private void detectStall() {
-    if (phase == Phase.SERVING && latencyMonitor.isStalled()) {
+    if (phase == Phase.SERVING && latencyMonitor.isStalled() && !heartbeats.arePausesGeneral()) {
       weights.recordStall(listOwningPeers(), latencyMonitor.hasExceededFailureTimeout());
       if (latencyMonitor.hasResumedFromLongPause()) {
         weights.recordAbsence("it was paused");
@@ -326,6 +326,7 @@ public final class Membership {
     if (phase == Phase.SERVING && isolationDetector.isLongAbsence()) {
       weights.recordAbsence("the store does not answer it");
     } else if (phase == Phase.SERVING) {
+      weights.setPausesGeneral(heartbeats.arePausesGeneral());
       weights.countTick(latencyMonitor.getHealth(), listOwningPeers());
     }
   }

@@ -81,6 +81,7 @@ final class WeightControllerTest {
   @CsvSource({
     "peers are idle,                 1000,   0, 0,  1, 4",
     "peers are near saturation,      1000, 100, 0,  1, 4",
+    "peers are overloaded too,       1000, 200, 0, 30, 8",
     "two peers have no roots,        1000,   0, 2,  4, 4",
     "they keep it from giving up,    1000,   0, 2, 30, 3",
     "it may only have had a burst,   1800,   0, 0,  2, 8"
@@ -101,6 +102,19 @@ final class WeightControllerTest {
     runSeconds(secondCount, createHealth(20, 1000, commandCount), peers);
 
     assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90000, 0", "400000, 8"})
+  void storeLatencyMovesRootsOnlyIfTheStoreIsPromptForThePeers(int peerMicros, int expectedWeight) {
+    joinIdleCluster();
+
+    runSeconds(
+        2,
+        BUSY.toBuilder().setStoreLatencyUs(1_000_000).build(),
+        createPeers(BUSY.toBuilder().setStoreLatencyUs(peerMicros).build()));
+
+    assertThat(controller.getWeight()).isEqualTo(expectedWeight);
   }
 
   @Test
