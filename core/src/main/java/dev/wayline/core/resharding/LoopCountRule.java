@@ -17,6 +17,7 @@ public final class LoopCountRule implements ShardCountRule {
   private final long growthDelayMillis;
   private final long shrinkDelayMillis;
   private int proposedCount;
+  private int selectedDirection;
   private long proposalMillis;
   private long lastCallMillis;
 
@@ -35,12 +36,17 @@ public final class LoopCountRule implements ShardCountRule {
     } else if (count > MAX_SHARDS_PER_LOOP * loopCount) {
       neededCount = count / 2;
     }
-    if (neededCount != proposedCount || nowMillis - lastCallMillis > MAX_INTERVAL_MILLIS) {
+    // A cluster that has grown or shrunk by more than one step has already waited.
+    if (count == proposedCount && Integer.signum(neededCount - count) == selectedDirection) {
+      proposedCount = neededCount;
+    } else if (neededCount != proposedCount || nowMillis - lastCallMillis > MAX_INTERVAL_MILLIS) {
       proposedCount = neededCount;
       proposalMillis = nowMillis;
     }
     lastCallMillis = nowMillis;
     long delayMillis = neededCount > count ? growthDelayMillis : shrinkDelayMillis;
-    return nowMillis - proposalMillis >= delayMillis ? neededCount : count;
+    int selectedCount = nowMillis - proposalMillis >= delayMillis ? neededCount : count;
+    selectedDirection = Integer.signum(selectedCount - count);
+    return selectedCount;
   }
 }

@@ -3,10 +3,23 @@ package dev.wayline.core.resharding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.core.port.CoreLimits;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LoopCountRuleTest {
+  @Test
+  void waitsOnceForSeveralStepsInOneDirection() {
+    ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
+    for (int second = 0; second <= 120; second++) {
+      rule.selectCount(512, 12, 0, 1000L * second);
+    }
+
+    assertThat(rule.selectCount(256, 12, 0, 180_000)).isEqualTo(128);
+    assertThat(rule.selectCount(128, 96, 1_000_000, 240_000)).isEqualTo(128);
+    assertThat(rule.selectCount(128, 12, 0, 241_000)).isEqualTo(128);
+  }
+
   @ParameterizedTest
   @CsvSource({
     // The count, the loops, the commands a second, the seconds, and the expected count.

@@ -8,6 +8,7 @@ import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.KeyRange;
+import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.ShardCounts;
 import dev.wayline.core.proto.ShardState;
@@ -71,6 +72,15 @@ final class ShardInvariants {
               root,
               index);
         });
+    for (Row row : rows) {
+      QueuedMessage message = row.getEntry().getMessage();
+      verify(
+          message.getStatus() != QueuedMessage.Status.IN_FLIGHT
+              || row.getEntry().getDeadlineMs() != 0
+              || KeyRanges.containsKey(owned, message.getKey()),
+          "No deadline: a task in %s has its key in another root",
+          root);
+    }
     KeyRange moving = state.getMove().getRange();
     if (state.getPhase() == Phase.FROZEN && previousPhase != Phase.FROZEN) {
       frozenRows.put(moving, selectRows(moving, rows));

@@ -13,6 +13,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetRoutingTableRequest;
 import dev.wayline.api.v1.GetStateRequest;
+import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -139,6 +140,40 @@ final class ShardCountTest {
       assertThat(script.sendUnrecorded(enqueue).getEnqueue().getMessageIdsList())
           .isEqualTo(messageIds);
     }
+  }
+
+  @Test
+  void keysThatChangeDuringTheirMoveKeepEachWrite() {
+    List<Long> versions = new ArrayList<>();
+    IntStream.range(0, 64).forEach(index -> repeatCycles("busy" + index, versions));
+
+    script.cluster.awaitShardCount(8);
+    script.cluster.awaitShardCount(BASE_COUNT);
+
+    assertThat(versions).contains(10L);
+    assertThat(script.listFailures()).isEmpty();
+    script.clients.checkHistory();
+  }
+
+  @Test
+  void refusedCompletionThatFollowsItsKeyToItsPartitionTakesNoNextTask() {
+    int partitionShard = Math.floorMod(Digests.hashText(QUEUE).high(), BASE_COUNT);
+    script.cluster.awaitShardCount(4);
+    script.enqueueMessage(findKey("task", partitionShard + BASE_COUNT));
+    Delivery task = script.dequeueMessages(newDequeue(QUEUE)).getFirst();
+    script.createAck(QUEUE, List.of(task)).awaitSuccess();
+    script.enqueueMessage(findKey("next", partitionShard));
+    ShardInvariants shards = script.cluster.getBucket().getShards();
+    script.cluster.requestShardCount(BASE_COUNT);
+    script.measureMillisUntil(() -> shards.getPhase(partitionShard) == Phase.OPENING);
+
+    Request.Builder complete = Request.newBuilder();
+    complete.getCompleteBuilder().setQueue(QUEUE).setReceipt(task.getReceipt());
+    complete.getCompleteBuilder().getNextBuilder().setMaxMessages(1);
+
+    assertThat(script.sendUnrecorded(complete).getFailure().getCode())
+        .isEqualTo(FailureCode.FENCED);
+    assertThat(script.getStatistics().getReadyCount()).isOne();
   }
 
   @Test
@@ -398,6 +433,26 @@ final class ShardCountTest {
                     .dequeueMessages(newDequeue(QUEUE).setVisibilityMs(visibilityMillis))
                     .getFirst())
         .toList();
+  }
+
+  private void repeatCycles(String key, List<Long> versions) {
+    script
+        .clients
+        .createCall(AcquireRequest.newBuilder().setKey(key).setTtlMs(LONG_TTL_MILLIS))
+        .start(
+            grant -> {
+              var put = PutStateRequest.newBuilder().setKey(key).setRelease(true);
+              put.setToken(grant.getAcquire().getToken())
+                  .setData(script.clients.createPayload(200));
+              script
+                  .clients
+                  .createCall(put)
+                  .start(
+                      response -> {
+                        versions.add(response.getPutState().getVersion());
+                        repeatCycles(key, versions);
+                      });
+            });
   }
 
   private void repeatReads(List<String> readKeys, int index) {
