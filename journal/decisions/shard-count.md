@@ -79,7 +79,19 @@ The pause is two loads and four commits in a row. No call failed.
 The wait p99 of each 5 s was 430 to 1,070 ms meanwhile, and up to 1,060 during the halving, against about 450 otherwise. The longest completion took 1.35 s. The final check killed the servers in the middle of the halving.
 There was no violation, failed call or lost lease.
 
-GROWTH
+`growth.json` ran once on a 32-core virtual machine with much steal time, at 9,000 cycles/s and without the server cache. Three servers of 0.4.0 created the bucket on defaults, and were upgraded. Then 21 more joined and left, all with 4 loops on 24 shared cores.
+**It had no violation, but it does not show growth without an outage:**
+
+| Seconds | What happened | Highest wait p99 of a second | Lost leases | Failed calls |
+|---|---|--:|--:|--:|
+| 20 to 120 | The rolling upgrade | 1.4 s | 0 | 0 |
+| 120 to 140 | The cold servers took 16 to 17 cores, and the rate fell to 5,400. No key had moved yet | 12 s | 0 | 0 |
+| 140 to 330 | The doubling to 128, while the machine was overloaded and then the servers left | 38 s | 4,272 | 4 |
+| 340 to 450 | Three servers with 128 shards: 3.6 to 3.8 commands a cycle | 0.97 s | 0 | 0 |
+| 450 to 560 | The halving to 64, in 101 s, at up to 4.9 commands a cycle | 1.2 s | 0 | 0 |
+
+No control ran without the doubling, so its part in the lost leases is unknown. So is the cause of 10 s with 38 commands a cycle. The doubling took 183 s, and the servers had left before a second one.
+It had begun while servers were still joining. The rule now ignores servers that warm up, and waits until no further one joins; that has not been measured. Growth to 256 shards still needs a run on separate machines.
 
 ### A small cluster
 

@@ -10,6 +10,7 @@ import dev.wayline.core.clock.ProcessClocks;
 import dev.wayline.core.cluster.membership.ClockRecorder;
 import dev.wayline.core.cluster.membership.Membership;
 import dev.wayline.core.cluster.membership.View;
+import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.cluster.placement.SlotLoads;
 import dev.wayline.core.commitlog.ServerLogs;
 import dev.wayline.core.expiry.Outage;
@@ -317,6 +318,7 @@ public final class WaylineNode implements Node {
               storages.getFirst(),
               routers.getFirst(),
               shardCountRule,
+              this::countWeightedLoops,
               slotLoads::getClusterCommandsPerSecond);
       routers.getFirst().getLoop().execute(resizer::runTick);
     }
@@ -408,6 +410,13 @@ public final class WaylineNode implements Node {
                     resources.get(loopIndex).peers(),
                     () -> health,
                     history)));
+  }
+
+  private int countWeightedLoops() {
+    return view.owners().stream()
+        .filter(owner -> owner.weight() > 0)
+        .mapToInt(Owner::loopCount)
+        .sum();
   }
 
   private boolean isOwner(RootId root) {

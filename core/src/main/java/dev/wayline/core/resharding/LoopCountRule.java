@@ -18,6 +18,7 @@ public final class LoopCountRule implements ShardCountRule {
   private final long shrinkDelayMillis;
   private int proposedCount;
   private int selectedDirection;
+  private int highestLoopCount;
   private long proposalMillis;
   private long lastCallMillis;
 
@@ -39,9 +40,13 @@ public final class LoopCountRule implements ShardCountRule {
     // A cluster that has grown or shrunk by more than one step has already waited.
     if (count == proposedCount && Integer.signum(neededCount - count) == selectedDirection) {
       proposedCount = neededCount;
-    } else if (neededCount != proposedCount || nowMillis - lastCallMillis > MAX_INTERVAL_MILLIS) {
+    } else if (neededCount != proposedCount
+        || loopCount > highestLoopCount
+        || nowMillis - lastCallMillis > MAX_INTERVAL_MILLIS) {
       proposedCount = neededCount;
       proposalMillis = nowMillis;
+      // Each server that joins takes shards, which restarts their copies.
+      highestLoopCount = loopCount;
     }
     lastCallMillis = nowMillis;
     long delayMillis = neededCount > count ? growthDelayMillis : shrinkDelayMillis;

@@ -13,6 +13,7 @@ import dev.wayline.core.runtime.CommandSender;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class ShardResizer {
   private final CommandSender sender;
   private final ShardMap shardMap;
   private final ShardCountRule rule;
+  private final IntSupplier loopCount;
   private final LongSupplier commandsPerSecond;
   private final Set<RootId> calledRoots = new HashSet<>();
 
@@ -44,7 +46,12 @@ public final class ShardResizer {
   private long plannedVersion;
 
   public ShardResizer(
-      Storage storage, CommandSender sender, ShardCountRule rule, LongSupplier commandsPerSecond) {
+      Storage storage,
+      CommandSender sender,
+      ShardCountRule rule,
+      IntSupplier loopCount,
+      LongSupplier commandsPerSecond) {
+    this.loopCount = loopCount;
     this.storage = storage;
     this.sender = sender;
     this.shardMap = sender.getShardMap();
@@ -70,7 +77,7 @@ public final class ShardResizer {
     int target =
         rule.selectCount(
             counts.getCount(),
-            sender.getLoopCount(),
+            loopCount.getAsInt(),
             commandsPerSecond.getAsLong(),
             storage.loop().getMonotonicMillis());
     if (target != counts.getCount()

@@ -9,6 +9,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LoopCountRuleTest {
   @Test
+  void waitsUntilNoFurtherServerJoins() {
+    ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
+    for (int second = 0; second < 25; second++) {
+      int loopCount = Math.min(96, 36 + 4 * second);
+      assertThat(rule.selectCount(64, loopCount, 1_000_000, 1000L * second)).isEqualTo(64);
+    }
+
+    assertThat(rule.selectCount(64, 96, 1_000_000, 25_000)).isEqualTo(128);
+  }
+
+  @Test
   void waitsOnceForSeveralStepsInOneDirection() {
     ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
     for (int second = 0; second <= 120; second++) {
