@@ -1,7 +1,7 @@
 # A shard count that follows the cluster
 
 - Date: 2027-01-10
-- Summary: Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops; partitions never move.
+- Summary: Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops; a step still stalls in a cluster near its capacity.
 
 ## Problem
 
@@ -93,6 +93,24 @@ There was no violation, failed call or lost lease.
 No control ran without the doubling, so its part in the lost leases is unknown. So is the cause of 10 s with 38 commands a cycle. The doubling took 183 s, and the servers had left before a second one.
 It had begun while servers were still joining. The rule now ignores servers that warm up, and waits until no further one joins; that has not been measured. Growth to 256 shards still needs a run on separate machines.
 
+The bench and Java library of 0.4.0 ran 800 single tasks a second against new servers while 2 shards became 8, once, with no violation, failed call or lost lease.
+
+### Separate machines
+
+Twelve cold servers of 4 cores ran `peak-small.json` on a default bucket, once at each rate, before the rule waited for joining servers. **The goal is missed there.**
+
+| Cycles/s | 64 to 128 shards | Wait p99 |
+|--:|---|---|
+| 32,000 | 106 s | |
+| 48,000 | Not ended after 170 s | 3 to 5 s. With `--shards 192` on the same machines, 0.5 to 0.65 s |
+| 80,000 | Not ended after 150 s | |
+
+One machine had 25% steal time at 48,000, and no run kept 64 shards fixed, so the harm of the unfinished step is not isolated.
+The likely cause is that copies restart: a wave takes about 26 s, and one stalled run logged 13 swaps of slots, and 82 views on one server, in three minutes. The counters of started and finished moves were not saved.
+Meanwhile the queue already has 128 partitions, so the tasks of every unmoved key cross roots.
+
+I had taken a restart for a rare cost. The next steps are to keep the swaps away from moving shards, to let a copy continue under a new owner, and to send a task to its key's present shard during a step.
+
 ### A small cluster
 
 A bucket whose count has never changed stores and sends nothing new, and a command on a key compares two numbers more.
@@ -115,7 +133,7 @@ So the default stays 64.
 
 ## What remains
 
-- A change of the source's owner restarts its copy. That costs seconds with the fleet's 2 million keys, but a bucket with a hundred times as many needs a quiet half hour for each shard (calculated).
+- A change of the source's owner restarts its copy. That can stall a step under load, as above. A bucket with a hundred times the fleet's keys needs a quiet half hour for each shard (calculated).
 - A damaged segment stops its shard's move, and with it further changes of the count.
 - A backup is refused if the servers stopped within a shard's pause.
 - Groups stay in the first shards, and no bucket shrinks below that count.
