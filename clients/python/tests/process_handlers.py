@@ -11,6 +11,8 @@ from pathlib import Path
 
 import wayline
 
+WAIT_FOR_DELETION = "import os, sys, time\nwhile os.path.exists(sys.argv[1]): time.sleep(0.1)"
+
 
 class RowError(Exception):
     def __init__(self, row_index, reason):
@@ -62,7 +64,7 @@ def hold_gil_and_lock(task):
     path = Path(os.fsdecode(task.body))
     with path.open("w") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
-        command = [sys.executable, "-c", "import time; time.sleep(600)"]
-        subprocess.Popen(command, stdout=file, start_new_session=task.key == "session")
+        command = [sys.executable, "-c", WAIT_FOR_DELETION, path]
+        subprocess.Popen(command, stdout=file, start_new_session=task.key.startswith("session"))
         path.with_suffix(".started").touch()
         re.match("(a+)+b", "a" * 100)

@@ -217,13 +217,23 @@ def test_timeout_kills_only_the_process(client, create_queue, tmp_path, monkeypa
         wait_until(lambda: client.get_queue(key).dequeue(wait=1), timeout=TIMEOUT)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_process_ends_before_its_key_is_free(cluster, create_queue, tmp_path, signal_number):
+@pytest.mark.parametrize(
+    ("signal_number", "key_prefix", "isolation"),
+    [
+        (signal.SIGKILL, "", "process"),
+        (signal.SIGSTOP, "", "process"),
+        (signal.SIGKILL, "session", "process"),
+        (signal.SIGKILL, "session", "thread"),
+    ],
+)
+def test_process_ends_before_its_key_is_free(
+    cluster, create_queue, tmp_path, signal_number, key_prefix, isolation
+):
     queue, path = create_queue(), tmp_path / "lock"
-    queue.enqueue(bytes(path), key=secrets.token_hex())
+    queue.enqueue(bytes(path), key=key_prefix + secrets.token_hex())
     source = (
         "import process_handlers, wayline\n"
-        "worker = wayline.Worker(wayline.Client(), isolation='process')\n"
+        f"worker = wayline.Worker(wayline.Client(), isolation={isolation!r})\n"
         "handler = process_handlers.hold_gil_and_lock\n"
         f"worker.register_handler({queue.name!r}, handler, visibility=5)\n"
         "worker.run()"
@@ -240,6 +250,7 @@ def test_process_ends_before_its_key_is_free(cluster, create_queue, tmp_path, si
                 assert is_lock_free(path)
         finally:
             worker.kill()
+            path.unlink(missing_ok=True)  # It ends the subprocess.
 
 
 @pytest.mark.parametrize("body", [b"return", b"exit", b"write"])

@@ -1,10 +1,10 @@
 """A process that extends a worker's tasks while a handler holds the GIL, and kills the worker if
 that handler is overdue.
 
-Each worker loop has a slot of shared memory with five records. The worker writes the renewal of its
-present task, its handler's child process, and its open call that can deliver a task. The backup
-process writes the expiry that it last obtained, and its claim of an open call, whose delivery it
-then refunds. See
+Each worker loop has a slot of shared memory with six records. The worker writes the renewal of its
+present task, its handler's child process and marker, and its open call that can deliver a task. The
+backup process writes the expiry that it last obtained, and its claim of an open call, whose
+delivery it then refunds. See
 journal/decisions/python-client.md and journal/bugs/python/python-gil-sibling-loop.md.
 """
 
@@ -44,8 +44,8 @@ from ._transport import Endpoint
 
 MAX_SLOT_COUNT = 4096
 _RECORD_BYTES = 8192
-_RECORDS_PER_SLOT = 5
-_RENEWAL, _EXPIRY, _CALL, _CLAIM, _PROCESS = range(_RECORDS_PER_SLOT)
+_RECORDS_PER_SLOT = 6
+_RENEWAL, _EXPIRY, _CALL, _CLAIM, _PROCESS, _MARKER = range(_RECORDS_PER_SLOT)
 _HEARTBEAT_INDEX = MAX_SLOT_COUNT * _RECORDS_PER_SLOT
 _RECORD_HEADER = struct.Struct("II")  # The CRC-32 and the length of the JSON that follows.
 _POLL_INTERVAL = 0.1
@@ -146,6 +146,12 @@ class Slot:
 
     def read_process(self) -> int | None:
         return (self._read(_PROCESS) or {}).get("id")
+
+    def publish_marker(self, marker: str | None) -> None:
+        self._write(_MARKER, {"marker": marker})
+
+    def read_marker(self) -> str | None:
+        return (self._read(_MARKER) or {}).get("marker")
 
     def publish_call(self, path: str, fields: Json, visibility: float) -> None:
         """Precedes each attempt of a dequeue, or of a call with `next`."""
@@ -316,6 +322,9 @@ def run_backup() -> None:
         if _is_stalled(memory) and any(map(_is_kill_due, _list_slots(memory))):
             _kill_worker(settings["worker_id"])
         time.sleep(_POLL_INTERVAL)
+    for slot in _list_slots(memory):  # The worker has ended, and its keys will be free.
+        if marker := slot.read_marker():
+            kill_tree(None, marker)
     if any(map(_is_kill_due, _list_slots(memory))):
         with ThreadPoolExecutor() as executor:
             executor.map(functools.partial(_return_task, caller), _list_slots(memory))

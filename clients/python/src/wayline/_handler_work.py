@@ -81,6 +81,7 @@ class HandlerWork:
         _wrap_standard_library(is_gevent_active(), "uvloop" in sys.modules)
         self.handler_package = get_package(handler)
         self.has_marked_process = False
+        self.publish_marker: Callable[[str], None] | None = None
         # A library's non-daemon thread can be a shared service, so only a timeout waits for it.
         self.library_threads: list[threading.Thread] = []
         self.call_id = f"{_CALL_ID_PREFIX}-{os.getpid()}-{next(_call_numbers)}"
@@ -92,6 +93,12 @@ class HandlerWork:
         self._max_job_count = 0
         self._children = children
         self._earlier_child_ids = self._children.list_ids()
+
+    def record_marked_process(self) -> None:
+        """Precedes the process's start."""
+        if not self.has_marked_process and (publish := self.publish_marker):
+            publish(self.call_id)
+        self.has_marked_process = True
 
     def add_job(self, job: object) -> None:
         self._jobs.add(job)
@@ -173,7 +180,7 @@ def adopt_process(process: BaseProcess) -> str:
     """Makes a running `process` the work of the present call, and returns that call's marker."""
     work = _get_current_work()
     assert work
-    work.has_marked_process = True
+    work.record_marked_process()
     work.handler_process = process
     work.add_job(process)
     return work.call_id
@@ -192,7 +199,7 @@ def _start_pool_workers(work: HandlerWork | None) -> Iterator[None]:
 
 def _record_fork() -> None:
     if work := _get_current_work():
-        work.has_marked_process = True
+        work.record_marked_process()
 
 
 def _mark_forked_child() -> None:
@@ -231,7 +238,7 @@ def _is_running(job: object) -> bool:
 def _mark_environment(work: HandlerWork, options: dict[str, Any]) -> None:
     environment = read_environment() if options.get("env") is None else options["env"]
     options["env"] = {**environment, VARIABLE: work.call_id}
-    work.has_marked_process = True
+    work.record_marked_process()
 
 
 def _start_loop_subprocess(original: Callable[..., object], /, *args: Any, **kwargs: Any) -> object:
@@ -252,7 +259,7 @@ def _create_popen(original: Callable[..., None], popen: Any, /, *args: Any, **kw
 
 def _start_process(original: Callable[..., None], process: BaseProcess) -> None:
     if work := _get_current_work():
-        work.has_marked_process = True
+        work.record_marked_process()
         # A forked child inherits the wrappers instead.
         setattr(process, _MARKER_ATTRIBUTE, _EnvironmentMarker(work.call_id))
     elif marker := _pool_marker.get():
@@ -265,7 +272,7 @@ def _start_process(original: Callable[..., None], process: BaseProcess) -> None:
 
 def _run_shell_command(original: Callable[..., int], command: Any) -> int:
     if work := _get_current_work():
-        work.has_marked_process = True
+        work.record_marked_process()
         # `/proc` shows the environment of the last `exec`, so `export` would not mark a subshell.
         script = shlex.quote(os.fsdecode(command))
         command = f"{VARIABLE}={work.call_id} exec /bin/sh -c {script} sh"
@@ -295,7 +302,7 @@ def _bind_function(work: HandlerWork, function: Callable[..., object]) -> Callab
 
 
 def _mark_function(work: HandlerWork, function: Callable[..., object]) -> Callable[..., object]:
-    work.has_marked_process = True
+    work.record_marked_process()
     return MarkedJob(work.call_id, function)
 
 

@@ -116,10 +116,12 @@ class ProcessTree:
         return len(self._members) - len(members)
 
 
-def kill_tree(root_id: int) -> None:
-    """Kills `root_id` and its descendants, except this process, and waits until they have ended."""
+def kill_tree(root_id: int | None, marker: str | None = None) -> None:
+    """Kills `root_id`, the processes that have `marker` and all their descendants, except this
+    process, and waits until they have ended.
+    """
     tree = ProcessTree()
-    tree.update_members([root_id])
+    tree.update_members([root_id] if root_id else [], marker)
     while tree and tree.send_signal(signal.SIGKILL):
         time.sleep(_POLL_INTERVAL)
-        tree.update_members([])
+        tree.update_members([], marker)

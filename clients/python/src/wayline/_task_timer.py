@@ -80,6 +80,17 @@ class TaskTimer:
 
     def call_handler(self) -> object:
         """Raises only once the handler's work has ended. After a limit it raises `TimeoutError`."""
+        if not (slot := self._backup_slot):
+            return self._call_and_end_work()
+        self._work.publish_marker = slot.publish_marker
+        try:
+            return self._call_and_end_work()
+        finally:
+            self._work.publish_marker = None
+            if self._work.has_marked_process and not self._task._renewer.is_inherited():
+                slot.publish_marker(None)
+
+    def _call_and_end_work(self) -> object:
         try:
             result = self._call_within_limits() if self._has_limit else self._call_without_limits()
             check_finished(result)
