@@ -18,6 +18,7 @@ from ._errors import (
 from ._group import Group, GroupDescription, GroupQueueCounts, GroupState, GroupStatus
 from ._handler_process import HandlerProcessError
 from ._lease import Lease, LeaseHandle
+from ._limit import Limit
 from ._models import (
     AttemptRecord,
     Completion,
@@ -65,6 +66,7 @@ __all__ = [
     "LeaseHeldError",
     "LeaseInfo",
     "LeaseLostError",
+    "Limit",
     "ListedMessage",
     "Message",
     "MessageId",

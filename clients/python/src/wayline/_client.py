@@ -15,6 +15,7 @@ from ._errors import LeaseHeldError, LeaseLostError, NotModifiedError, WaylineEr
 from ._group import Group, GroupDescription, GroupState, list_group_pages
 from ._lease import Lease, create_release
 from ._lease_backup import LeaseBackup
+from ._limit import Limit, parse_limit
 from ._long_wait import LongWait
 from ._models import (
     KeyInfo,
@@ -206,6 +207,30 @@ class Client:
     def delete_key_policy(self, prefix: str) -> None:
         """Raises `NotFoundError` unless a policy has exactly this `prefix`."""
         self._caller.call_json(Request("DELETE", "/v1/key-policies", {"prefix": prefix}))
+
+    def put_limit(
+        self, name: str, *, max_concurrent: int = 0, rate_per_second: float = 0, burst: int = 0
+    ) -> None:
+        """Creates or changes a limit on the concurrency or the rate of the queues that name it.
+
+        In any t seconds, at most `burst + t * rate_per_second` deliveries start. `burst` defaults
+        to the deliveries of one second.
+        """
+        fields = {
+            "limit": name,
+            "max_concurrent": max_concurrent,
+            "rate_per_second": rate_per_second,
+            "burst": burst,
+        }
+        self._caller.call_json(Request("PUT", "/v1/limits", fields))
+
+    def list_limits(self) -> list[Limit]:
+        response = self._caller.call_json(Request("GET", "/v1/limits"))
+        return list(map(parse_limit, response.get("limits", ())))
+
+    def delete_limit(self, name: str) -> None:
+        """Is refused while a queue's settings name the limit."""
+        self._caller.call_json(Request("DELETE", "/v1/limits", {"limit": name}))
 
     def put_schedule(
         self,

@@ -199,6 +199,7 @@ class QueueSettings:
     max_messages_per_item: int
     ordered_by_key: bool = False
     max_in_flight: int = 0
+    limits: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -352,6 +353,7 @@ def parse_queue_settings(fields: Json) -> QueueSettings:
         max_messages_per_item=settings.get("max_messages_per_item", 0),
         ordered_by_key=settings.get("ordered_by_key", False),
         max_in_flight=settings.get("max_in_flight", 0),
+        limits=tuple(settings.get("limits", {}).get("names", ())),
     )
 
 

@@ -226,18 +226,22 @@ class Queue:
         max_messages_per_item: int | None = None,
         ordered_by_key: bool | None = None,
         max_in_flight: int | None = None,
+        limits: Iterable[str] | None = None,
     ) -> QueueSettings:
         """Creates the queue, or changes the given settings and keeps the others.
 
         `partitions` is a minimum, and 0 removes a limit. `ordered_by_key` can be turned on only
-        while the queue has no messages.
+        while the queue has no messages. `limits` replaces the names of the shared limits.
         """
+        if isinstance(limits, str):
+            raise TypeError(f"limits is the string {limits!r}; it must be a list of names")
         changes = {
             "partitions": partitions,
             "max_attempts": max_attempts,
             "max_messages_per_item": max_messages_per_item,
             "ordered_by_key": ordered_by_key,
             "max_in_flight": max_in_flight,
+            "limits": None if limits is None else {"names": list(limits)},
         }
         settings = {name: value for name, value in changes.items() if value is not None}
         request = Request("POST", f"{self._path}/settings", {"settings": settings})

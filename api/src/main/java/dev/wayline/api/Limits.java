@@ -71,6 +71,10 @@ public final class Limits {
   public static final int MAX_GROUP_PAGE_SIZE = 1000;
 
   public static final int DEFAULT_KEY_PAGE_SIZE = 100;
+  public static final int MAX_LIMIT_COUNT = 256;
+  public static final int MAX_LIMIT_VALUE = 1_000_000;
+  public static final int MAX_LIMITS_PER_QUEUE = 4;
+  public static final int MAX_QUEUES_PER_LIMIT = 128;
   public static final int MAX_SCHEDULE_COUNT = 1000;
   public static final int MAX_SCHEDULE_BYTES = 4096;
   public static final int MAX_BACKFILL_COUNT = 1000;

@@ -15,6 +15,7 @@ import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.index.NameRows;
 import dev.wayline.core.key.HistoryRules;
 import dev.wayline.core.key.KeyRow;
+import dev.wayline.core.limit.QuotaAllocator;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.ObjectNames;
@@ -100,6 +101,7 @@ final class LayoutConversion {
             row ->
                 row.getEntry().hasKeyPolicies()
                     || row.getEntry().hasRetentionClockMs()
+                    || row.getEntry().hasLimit()
                     || row.getEntry().hasSchedule())
         .forEachRemaining(row -> addRow(RootId.CATALOG, row, true, catalog));
     catalog
@@ -119,6 +121,15 @@ final class LayoutConversion {
                     .forEach(this::getSharedRoot);
               }
             });
+    Iterators.filter(
+            catalog.scanRows(catalog.version().getResident()),
+            row -> row.getEntry().hasLimitUsage())
+        .forEachRemaining(
+            row ->
+                queues
+                    .convertUsage(row.getEntry().getLimitUsage())
+                    .map(QuotaAllocator::createRow)
+                    .ifPresent(converted -> addRow(RootId.CATALOG, converted, true, catalog)));
     // In `objects`, the catalog is the group root of the groups.
     convertRoot(catalog);
   }
@@ -204,6 +215,7 @@ final class LayoutConversion {
             case KEY_POLICIES, RETENTION_CLOCK, SCHEDULE -> false;
             // The new bucket has its format's count, and no backup has keys in transit.
             case SHARD_COUNTS, SHARD_STATE, MOVING_ROW -> false;
+            case LIMIT, LIMIT_USAGE -> false;
             case PARTITION, DELIVERY, BLOCKED_KEY, SUBQUEUE -> true;
             case KEY_LOCK, UNIQUE_ID, GROUP_MEMBER, MEMBER_COUNTS -> true;
             case GROUP, ENDED_GROUP, ENDED_GROUP_NAME -> true;

@@ -11,12 +11,14 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.Format;
+import dev.wayline.core.proto.LimitUsage;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.TaskId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,15 @@ final class QueueMapping {
     return GroupIds.isGroup(member)
         ? member
         : getRoutes(GroupIds.getDigest(member)).target.getPartition(member.getIndex());
+  }
+
+  /** A partition that is left behind has no delivery, and so needs no part of a limit. */
+  Optional<LimitUsage> convertUsage(LimitUsage usage) {
+    Routes routes = getRoutes(Digests.hashText(usage.getQueue()));
+    int index = routes.source.getIndexIn(RootId.fromRef(usage.getRoot()));
+    return index < routes.target.entry().getPartitionIndexLimit()
+        ? Optional.of(usage.toBuilder().setRoot(routes.target.getRoot(index).toRef()).build())
+        : Optional.empty();
   }
 
   /** Returns null if the task's partition is left behind, which implies that the task has ended. */

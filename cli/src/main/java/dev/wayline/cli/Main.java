@@ -45,6 +45,7 @@ public final class Main {
           "queue",
           "group",
           "schedule",
+          "limit",
           "work",
           "cluster",
           "dev",
@@ -169,6 +170,7 @@ public final class Main {
       case "queue" -> QueueCommand.class;
       case "group" -> GroupCommand.class;
       case "schedule" -> ScheduleCommand.class;
+      case "limit" -> LimitCommand.class;
       case "work" -> WorkCommand.class;
       case "cluster" -> ClusterCommand.class;
       case "dev" -> DevCommand.class;

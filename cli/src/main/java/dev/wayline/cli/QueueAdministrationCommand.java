@@ -2,9 +2,11 @@ package dev.wayline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DeleteQueueRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.LimitNames;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.MessageCountResponse;
 import dev.wayline.api.v1.PauseQueueRequest;
@@ -55,6 +57,11 @@ abstract class QueueAdministrationCommand extends ClientCommand {
                   "Deliveries at one time; 0 means no limit. To stop them, use `queue pause`.")
           Optional<Integer> maxInFlight,
       @Option(
+              names = "--limits",
+              paramLabel = "NAMES",
+              description = "The shared limits, separated by commas; '' means none.")
+          Optional<String> limits,
+      @Option(
               names = "--ordered-by-key",
               negatable = true,
               description =
@@ -72,6 +79,9 @@ abstract class QueueAdministrationCommand extends ClientCommand {
     maxAttempts.ifPresent(settings::setMaxAttempts);
     maxMessagesPerItem.ifPresent(settings::setMaxMessagesPerItem);
     maxInFlight.ifPresent(settings::setMaxInFlight);
+    limits
+        .map(Splitter.on(',').omitEmptyStrings()::split)
+        .ifPresent(names -> settings.setLimits(LimitNames.newBuilder().addAllNames(names)));
     Optional.ofNullable(isOrderedByKey).ifPresent(settings::setOrderedByKey);
     printResult(
         getResponse(getClient().getQueue(queue).updateSettings(settings.build(), requestId.value)));

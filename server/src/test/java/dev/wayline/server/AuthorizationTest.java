@@ -58,12 +58,15 @@ class AuthorizationTest {
           "list_queues",
           "list_key_policies",
           "list_schedules",
+          "list_limits",
           "get_cluster_status",
           "get_cluster_time",
           "get_routing_table");
   private static final ImmutableSet<String> ADMIN_OPERATIONS =
       ImmutableSet.of(
           "revoke",
+          "put_limit",
+          "delete_limit",
           "put_schedule",
           "backfill_schedule",
           "delete_schedule",
@@ -282,6 +285,35 @@ class AuthorizationTest {
   }
 
   @Test
+  void limitsOutOfScopeAreNeitherListedNorUsable() throws Exception {
+    Response limits =
+        TextFormat.parse(
+            """
+            list_limits {
+              limits {limit: 'hidden'}
+              limits {limit: 'queue-b' queues: ['queue-a', 'hidden']}
+            }""",
+            Response.class);
+    String route = "POST /v1/queues/queue-a/settings";
+    String settings = "{\"settings\": {\"limits\": {\"names\": [\"queue-b\", \"NAME\"]}}}";
+
+    assertThat(
+            server
+                .callHttp(route, settings.replace("NAME", "queue-c"), formatHeader("admin"))
+                .status())
+        .isEqualTo(200);
+    assertThat(
+            server
+                .callHttp(route, settings.replace("NAME", "hidden"), formatHeader("admin"))
+                .status())
+        .isEqualTo(403);
+    server.node.responder = _ -> limits;
+    assertThat(server.callHttp("GET /v1/limits", "", formatHeader("read")).getText())
+        .contains("queue-b", "queue-a")
+        .doesNotContain("hidden");
+  }
+
+  @Test
   void keyListingAndPoliciesOmitNamesOutOfScope() throws Exception {
     assertThat(server.callHttp("GET /v1/keys", "", formatHeader("read")).status()).isEqualTo(200);
     assertThat(server.node.requests.remove().getListKeys().getPrefix()).isEqualTo("key/");
@@ -440,6 +472,8 @@ class AuthorizationTest {
             "group",
             queue,
             "schedule",
+            queue,
+            "limit",
             queue,
             "token",
             1L,

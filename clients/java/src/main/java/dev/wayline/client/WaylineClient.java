@@ -7,6 +7,8 @@ import dev.wayline.api.v1.BackfillScheduleRequest;
 import dev.wayline.api.v1.ClusterStatus;
 import dev.wayline.api.v1.DeleteKeyPolicyRequest;
 import dev.wayline.api.v1.DeleteKeyPolicyResponse;
+import dev.wayline.api.v1.DeleteLimitRequest;
+import dev.wayline.api.v1.DeleteLimitResponse;
 import dev.wayline.api.v1.DeleteScheduleRequest;
 import dev.wayline.api.v1.DeleteScheduleResponse;
 import dev.wayline.api.v1.FailureCode;
@@ -15,16 +17,19 @@ import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.GetStateRequest;
 import dev.wayline.api.v1.KeyPolicy;
+import dev.wayline.api.v1.Limit;
 import dev.wayline.api.v1.ListGroupsRequest;
 import dev.wayline.api.v1.ListGroupsResponse;
 import dev.wayline.api.v1.ListKeyPoliciesRequest;
 import dev.wayline.api.v1.ListKeysRequest;
 import dev.wayline.api.v1.ListKeysResponse;
+import dev.wayline.api.v1.ListLimitsRequest;
 import dev.wayline.api.v1.ListQueuesRequest;
 import dev.wayline.api.v1.ListQueuesResponse;
 import dev.wayline.api.v1.ListSchedulesRequest;
 import dev.wayline.api.v1.ListStateVersionsRequest;
 import dev.wayline.api.v1.PutKeyPolicyRequest;
+import dev.wayline.api.v1.PutLimitRequest;
 import dev.wayline.api.v1.PutScheduleRequest;
 import dev.wayline.api.v1.QueueDescription;
 import dev.wayline.api.v1.Request;
@@ -269,6 +274,22 @@ public final class WaylineClient implements AutoCloseable {
     DeleteKeyPolicyRequest.Builder request = DeleteKeyPolicyRequest.newBuilder().setPrefix(prefix);
     return call(Request.newBuilder().setDeleteKeyPolicy(request).build())
         .map(Response::getDeleteKeyPolicy);
+  }
+
+  /** Creates or changes a shared limit. Once it is applied, every queue obeys the new values. */
+  public Outcome<Limit> putLimit(PutLimitRequest request) throws InterruptedException {
+    return call(Request.newBuilder().setPutLimit(request).build()).map(Response::getPutLimit);
+  }
+
+  public Outcome<List<Limit>> listLimits() throws InterruptedException {
+    return call(Request.newBuilder().setListLimits(ListLimitsRequest.getDefaultInstance()).build())
+        .map(response -> response.getListLimits().getLimitsList());
+  }
+
+  /** Is refused while a queue's settings name the limit. */
+  public Outcome<DeleteLimitResponse> deleteLimit(String name) throws InterruptedException {
+    DeleteLimitRequest.Builder request = DeleteLimitRequest.newBuilder().setLimit(name);
+    return call(Request.newBuilder().setDeleteLimit(request).build()).map(Response::getDeleteLimit);
   }
 
   /** Creates or replaces a schedule, and returns the time of its next occurrence. */

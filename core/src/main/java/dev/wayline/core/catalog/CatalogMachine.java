@@ -4,8 +4,10 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.Failures;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.ListQueuesRequest;
+import dev.wayline.core.limit.LimitMachine;
 import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
@@ -43,11 +45,14 @@ public final class CatalogMachine implements StateMachine {
 
   private final Root root;
   private final CommandSender sender;
+  private final LimitMachine limits;
   private final QueueAnnouncer announcer;
 
-  public CatalogMachine(Root root, CommandSender sender, Set<QueueEntry> announcedQueues) {
+  public CatalogMachine(
+      Root root, CommandSender sender, LimitMachine limits, Set<QueueEntry> announcedQueues) {
     this.root = root;
     this.sender = sender;
+    this.limits = limits;
     announcer = new QueueAnnouncer(root, sender, announcedQueues);
   }
 
@@ -183,6 +188,9 @@ public final class CatalogMachine implements StateMachine {
 
   private void storeQueue(QueueEntry previous, QueueEntry next, boolean needsAnnouncement) {
     replaceQueue(root, previous, next);
+    if (needsAnnouncement) {
+      limits.updateQueue(next);
+    }
     announcer.recordChange(
         toRowKey(RowKind.QUEUE, next.getName()), previous, next, needsAnnouncement);
   }
@@ -196,7 +204,10 @@ public final class CatalogMachine implements StateMachine {
   private void runRules(QueueEntry queue, Call call) {
     Command command = CatalogRules.keepOmittedSettings(queue, call.getCommand());
     boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
-    boolean isRefused = CatalogRules.ordersBacklog(queue, command);
+    Failure limitFailure = limits.checkQueue(command);
+    boolean isRefused = limitFailure != null || CatalogRules.ordersBacklog(queue, command);
+    FailureCode refusal =
+        limitFailure != null ? limitFailure.getCode() : FailureCode.INVALID_ARGUMENT;
     QueueEntry next =
         isNew && !isRefused
             ? raiseAboveFloor(
@@ -209,8 +220,7 @@ public final class CatalogMachine implements StateMachine {
             : queue;
     Outcome result =
         isRefused || next.getVersion() == 0 || (command.hasSetPauseReason() && next.getDeleted())
-            ? Outcomes.createRefusal(
-                isRefused ? FailureCode.INVALID_ARGUMENT : FailureCode.NOT_FOUND)
+            ? Outcomes.createRefusal(isRefused ? refusal : FailureCode.NOT_FOUND)
             : describeResult(command, next);
     Supplier<Outcome> store =
         () -> {
@@ -235,6 +245,12 @@ public final class CatalogMachine implements StateMachine {
               FailureCode.INVALID_ARGUMENT,
               "ordered_by_key cannot be turned on while %s has messages; drain or purge it first"
                   .formatted(call.describeSubject())));
+    } else if (Outcomes.isRefusal(outcome) && command.hasConfigureQueue()) {
+      // A repeat gets its recorded refusal, even if the limit has been created since.
+      reply.setFailure(
+          limitFailure != null && refusal == outcome.getRefusal()
+              ? limitFailure
+              : Failures.create(outcome.getRefusal(), "A name in limits was refused"));
     } else if (Outcomes.isRefusal(outcome) || (command.hasFindQueue() && next.getDeleted())) {
       reply.setFailure(
           Failures.create(

@@ -11,7 +11,9 @@ public final class QueueSettingsRules {
 
   /** Returns {@code requested} with each optional setting that only {@code present} has. */
   static QueueSettings addOmitted(QueueSettings requested, QueueSettings present) {
-    return retainFields(present, (field, _) -> field.hasPresence()).mergeFrom(requested).build();
+    return retainFields(present, (field, _) -> field.hasPresence() && !requested.hasField(field))
+        .mergeFrom(requested)
+        .build();
   }
 
   /** Returns {@code present} with the settings that {@code update} has. */
@@ -28,7 +30,9 @@ public final class QueueSettingsRules {
 
   /** A disabled setting is stored and reported as an absent one. */
   static QueueSettings omitDisabled(QueueSettings settings) {
-    return retainFields(settings, (field, value) -> !value.equals(field.getDefaultValue())).build();
+    QueueSettings defaults = QueueSettings.getDefaultInstance();
+    return retainFields(settings, (field, value) -> !value.equals(defaults.getField(field)))
+        .build();
   }
 
   private static QueueSettings.Builder retainFields(

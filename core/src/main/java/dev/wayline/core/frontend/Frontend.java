@@ -90,6 +90,9 @@ public final class Frontend {
         case LIST_KEY_POLICIES -> PolicyOperations.listPolicies(clientRequest);
         case DELETE_KEY_POLICY ->
             PolicyOperations.deletePolicy(clientRequest, request.getDeleteKeyPolicy());
+        case PUT_LIMIT -> LimitOperations.putLimit(clientRequest, request.getPutLimit());
+        case LIST_LIMITS -> LimitOperations.listLimits(clientRequest);
+        case DELETE_LIMIT -> LimitOperations.deleteLimit(clientRequest, request.getDeleteLimit());
         case PUT_SCHEDULE ->
             ScheduleOperations.putSchedule(clientRequest, request.getPutSchedule());
         case LIST_SCHEDULES -> ScheduleOperations.listSchedules(clientRequest);

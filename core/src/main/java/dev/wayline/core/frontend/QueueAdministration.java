@@ -53,7 +53,7 @@ final class QueueAdministration {
   void configureQueue(ClientRequest clientRequest, ConfigureQueueRequest request) {
     clientRequest.identifyQueueRequest(
         request.getQueue(), request.getRequestId(), request.getFirstAttempt());
-    checkSettings(request.getSettings());
+    checkSettings(clientRequest, request.getSettings());
     changeSettings(
         clientRequest,
         QueueDirectory.newCommand(request.getQueue()).setConfigureQueue(request.getSettings()),
@@ -67,7 +67,8 @@ final class QueueAdministration {
     if (update.hasPartitions()) {
       Validation.checkRange("partitions", update.getPartitions(), 1, Limits.MAX_PARTITION_COUNT);
     }
-    checkSettings(QueueSettingsRules.applyUpdate(update, QueueSettings.getDefaultInstance()));
+    checkSettings(
+        clientRequest, QueueSettingsRules.applyUpdate(update, QueueSettings.getDefaultInstance()));
     clientRequest.requireLevel4("UpdateQueueSettings");
     changeSettings(
         clientRequest,
@@ -97,7 +98,10 @@ final class QueueAdministration {
         (response, queue) -> response.setResumeQueue(queue.toBuilder().clearPauseReason()));
   }
 
-  private static void checkSettings(QueueSettings settings) {
+  private static void checkSettings(ClientRequest clientRequest, QueueSettings settings) {
+    if (settings.hasLimits()) {
+      LimitOperations.checkNames(clientRequest, settings.getLimits());
+    }
     Validation.checkRange("partitions", settings.getPartitions(), 0, Limits.MAX_PARTITION_COUNT);
     Validation.checkRange("max_in_flight", settings.getMaxInFlight(), 0, Integer.MAX_VALUE);
     Validation.checkRange("max_attempts", settings.getMaxAttempts(), 0, Integer.MAX_VALUE);

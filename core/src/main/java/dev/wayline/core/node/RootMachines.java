@@ -17,6 +17,7 @@ import dev.wayline.core.index.KeyIndex;
 import dev.wayline.core.index.NameLog;
 import dev.wayline.core.index.TaskKeyFinder;
 import dev.wayline.core.key.KeyWriter;
+import dev.wayline.core.limit.LimitMachine;
 import dev.wayline.core.migration.Format1Upgrade;
 import dev.wayline.core.migration.KeyScanner;
 import dev.wayline.core.migration.stored.Format1Roots;
@@ -123,7 +124,9 @@ final class RootMachines implements MachineFactory {
           addQueueEntities(new NameLog(root, sender));
           Partitions outbox = (Partitions) getEntity(Entity.PARTITION);
           entities.put(Entity.SCHEDULES, new ScheduleMachine(root, directory, outbox));
-          entities.put(Entity.CATALOG, new CatalogMachine(root, sender, announcedQueues));
+          LimitMachine limits = new LimitMachine(root);
+          entities.put(Entity.LIMITS, limits);
+          entities.put(Entity.CATALOG, new CatalogMachine(root, sender, limits, announcedQueues));
         }
         case KEY, UNRECOGNIZED -> {}
       }

@@ -163,6 +163,7 @@ final class PartitionMachine {
       case ENQUEUE -> enqueuer.enqueueMessages(call);
       case DEQUEUE -> {
         load.recordDequeue(command.getDequeue());
+        scheduler.limit.shared.recordDequeue(command.getDequeue());
         consumers.dequeueMessages(call);
       }
       case ACK -> settlement.ackMessages(call);
@@ -188,6 +189,7 @@ final class PartitionMachine {
       case RESERVE_GROUPS ->
           new GroupReservations(partition, scheduler.deliveries).reserveGroups(call);
       case SET_QUOTA -> scheduler.limit.applyQuota(call);
+      case REQUEST_LIMIT_USAGE -> scheduler.limit.shared.requestReport(call);
       case AWAIT_LOAD -> load.awaitLoad(call);
       case WAKE_COORDINATOR -> {
         coordinator.wakeFor(command.getWakeCoordinator());

@@ -56,6 +56,7 @@ final class RequestFingerprintsTest {
       case BOOLEAN -> true;
       case INT -> random.nextInt();
       case LONG -> random.nextLong();
+      case DOUBLE -> random.nextDouble();
       case STRING -> "é" + random.nextInt();
       case BYTE_STRING -> ByteString.copyFromUtf8("b".repeat(random.nextInt(300)));
       case ENUM -> field.getEnumType().getValues().getLast();

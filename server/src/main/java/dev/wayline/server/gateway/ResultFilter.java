@@ -38,6 +38,7 @@ final class ResultFilter implements Consumer<Response> {
             || request.hasDescribeGroup()
             || request.hasListKeyPolicies()
             || request.hasListSchedules()
+            || request.hasListLimits()
             || request.hasGetClusterStatus()
         ? new ResultFilter(service, caller, request, callback)
         : callback;
@@ -58,6 +59,9 @@ final class ResultFilter implements Consumer<Response> {
     } else if (response.hasListKeyPolicies()) {
       var policies = Authorization.filterPolicies(caller, response.getListKeyPolicies());
       callback.accept(Response.newBuilder().setListKeyPolicies(policies).build());
+    } else if (response.hasListLimits()) {
+      var limits = Authorization.filterLimits(caller, response.getListLimits());
+      callback.accept(Response.newBuilder().setListLimits(limits).build());
     } else if (response.hasListSchedules()) {
       var schedules = Authorization.filterSchedules(caller, response.getListSchedules());
       callback.accept(Response.newBuilder().setListSchedules(schedules).build());

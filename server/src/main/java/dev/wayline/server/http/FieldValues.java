@@ -73,6 +73,13 @@ final class FieldValues {
         ByteBuffer data = decodeBase64(field, text, start, end);
         yield writeBytes(field, data.array(), data.arrayOffset(), data.remaining());
       }
+      case DOUBLE -> {
+        double value = parseDouble(field.descriptor, new String(text, start, end - start, UTF_8));
+        writeTag(field, WireFormat.WIRETYPE_FIXED64);
+        byte[] encoding = Longs.toByteArray(Long.reverseBytes(Double.doubleToLongBits(value)));
+        output.append(encoding, 0, encoding.length);
+        yield value != 0 || field.keepsZero;
+      }
       default -> {
         long value = parseNumber(field.descriptor, new String(text, start, end - start, UTF_8));
         writeTag(field, WireFormat.WIRETYPE_VARINT);
@@ -168,6 +175,17 @@ final class FieldValues {
     } catch (NumberFormatException | ArithmeticException exception) {
       throw refusal;
     }
+  }
+
+  private static double parseDouble(FieldDescriptor field, String text)
+      throws InvalidFieldException {
+    boolean isNumber =
+        text.length() <= MAX_DIGIT_COUNT && JsonReader.NUMBER.matcher(text).matches();
+    double value = isNumber ? Double.parseDouble(text) : Double.NaN;
+    if (!Double.isFinite(value)) {
+      throw new InvalidFieldException(field, "a finite number", text);
+    }
+    return value;
   }
 
   private static EnumValueDescriptor parseEnum(FieldDescriptor field, String text)

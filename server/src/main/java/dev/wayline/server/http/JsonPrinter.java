@@ -117,6 +117,7 @@ public final class JsonPrinter {
       case BOOL -> output.append(Boolean.toString(input.readBool()));
       case UINT32 -> output.append(Long.toString(Integer.toUnsignedLong(input.readUInt32())));
       case UINT64 -> writeQuoted(Long.toUnsignedString(input.readUInt64()));
+      case DOUBLE -> output.append(Double.toString(input.readDouble()));
       case ENUM ->
           writeQuoted(
               field

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  */
 final class JsonReader {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-  private static final Pattern NUMBER =
+  static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*+)(\\.[0-9]++)?([eE][+-]?[0-9]++)?");
   private static final int END = -1;
 

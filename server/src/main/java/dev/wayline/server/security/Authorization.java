@@ -1,5 +1,6 @@
 package dev.wayline.server.security;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -12,7 +13,10 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GroupDescription;
 import dev.wayline.api.v1.KeyPolicy;
+import dev.wayline.api.v1.Limit;
+import dev.wayline.api.v1.LimitNames;
 import dev.wayline.api.v1.ListKeyPoliciesResponse;
+import dev.wayline.api.v1.ListLimitsResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListSchedulesResponse;
@@ -25,12 +29,15 @@ import java.util.function.Predicate;
 
 /** The keys and queues that a caller may name, and the parts of a result that a caller may see. */
 public final class Authorization {
+  private static final ImmutableSet<String> QUEUE_SCOPED_FIELDS =
+      ImmutableSet.of("queue", "schedule", "limit");
+
   private Authorization() {}
 
   /**
    * Throws unless {@code caller} has {@code required} on every field named {@code key}, {@code
-   * queue}, {@code group} or {@code schedule} in {@code request}, at any depth. That includes a
-   * task's key, because a task gives its key's lease and state to its consumer.
+   * queue}, {@code group}, {@code schedule} or {@code limit} in {@code request}, at any depth. That
+   * includes a task's key, because a task gives its key's lease and state to its consumer.
    */
   public static void checkRequest(Principal caller, Rights required, Message request)
       throws RefusedException {
@@ -151,6 +158,20 @@ public final class Authorization {
     return filtered.build();
   }
 
+  /** Returns the limits and their queues that are inside the caller's prefixes. */
+  public static ListLimitsResponse filterLimits(Principal caller, ListLimitsResponse response) {
+    ListLimitsResponse.Builder filtered = ListLimitsResponse.newBuilder();
+    for (Limit limit : response.getLimitsList()) {
+      if (caller.coversQueue(limit.getLimit())) {
+        filtered.addLimits(
+            limit.toBuilder()
+                .clearQueues()
+                .addAllQueues(Iterables.filter(limit.getQueuesList(), caller::coversQueue)));
+      }
+    }
+    return filtered.build();
+  }
+
   private static void checkNames(
       Principal caller, Rights required, Message message, boolean isNested)
       throws RefusedException {
@@ -169,10 +190,16 @@ public final class Authorization {
         } else if (message.hasField(field)) {
           checkNames(caller, required, (Message) message.getField(field), true);
         }
-      } else if (field.getName().equals("queue") || field.getName().equals("schedule")) {
+      } else if (QUEUE_SCOPED_FIELDS.contains(field.getName())) {
         String queue = (String) message.getField(field);
         if (!hasRights || !caller.coversQueue(queue)) {
           throw createDenial(caller, required, field.getName(), queue);
+        }
+      } else if (message instanceof LimitNames limits) {
+        for (String name : limits.getNamesList()) {
+          if (!caller.coversQueue(name)) {
+            throw createDenial(caller, required, "limit", name);
+          }
         }
       } else if (field.getName().equals("group")) {
         String group = (String) message.getField(field);

@@ -238,6 +238,27 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void twoQueuesShareALimit() throws Exception {
+    shell.runScript(
+        """
+        wayline limit put database --max-concurrent 1
+        wayline limit put quota --rate-per-second 2.5 --json | jq -e '.burst == 3'
+        for queue in reads writes; do
+          wayline queue configure $queue --limits database,quota
+          wayline queue enqueue $queue body
+        done
+        curl --fail-with-body -X POST "http://${WAYLINE_ENDPOINTS%%,*}/v1/queues/reads/dequeue" \\
+          -d '{"wait_ms": 20000, "visibility_ms": 600000}' | jq -e '.messages | length == 1'
+        curl --fail-with-body -X POST "http://${WAYLINE_ENDPOINTS%%,*}/v1/queues/writes/dequeue" \\
+          -d '{"wait_ms": 1000}' | jq -e '.has_withheld_messages'
+        wayline queue configure writes --limits ''
+        wayline queue dequeue writes --wait 1m | grep 'body: body'
+        """);
+    assertThat(shell.runScript("wayline limit list")).containsPattern("quota +- +- +2.5 +3 +reads");
+    shell.assertFailure("wayline queue configure reads --limits missing", 83, "does not exist");
+  }
+
+  @Test
   void endsAGroupByWhatHappenedToItsMessages() throws Exception {
     shell.runScript(
         """

@@ -238,6 +238,7 @@ public final class Claimer {
     for (DeliveryRow row : rows) {
       KeyReply grant = row.grant;
       deliveries.setState(row, DeliveryState.UNSENT);
+      scheduler.limit.shared.recordClaim(row.messageCount);
       deliveries.markChanged(row);
       reply.addDelivery(row, grant);
     }

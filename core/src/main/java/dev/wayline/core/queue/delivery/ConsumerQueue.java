@@ -66,7 +66,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     this.root = partition.root;
     this.effects = root.getEffects();
     this.onLoadChange = onLoadChange;
-    scheduler = new DeliveryScheduler(partition, keys, this);
+    scheduler = new DeliveryScheduler(partition, keys, this, waiters::size);
     deliveries = scheduler.deliveries;
     priorities = new PriorityCounts(scheduler);
 

@@ -26,6 +26,7 @@ import dev.wayline.core.task.KeyClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,8 @@ public final class DeliveryScheduler {
   private int lookAheadCount;
   private boolean isAwaitingFlush;
 
-  DeliveryScheduler(Partition partition, KeyClient keys, Subqueue.Listener listener) {
+  DeliveryScheduler(
+      Partition partition, KeyClient keys, Subqueue.Listener listener, IntSupplier countWaiters) {
     this.partition = partition;
     this.listener = listener;
     deliveries = new DeliveryTable(partition, keys);
@@ -77,7 +79,8 @@ public final class DeliveryScheduler {
             blocked::unlockKey);
     converter = new FreshSubqueueConverter(partition, () -> subqueues);
     limit =
-        new InFlightLimit(partition, deliveries, () -> countReady() > 0, listener::onMessagesReady);
+        new InFlightLimit(
+            partition, deliveries, this::countReady, countWaiters, listener::onMessagesReady);
   }
 
   public Subqueues getSubqueues() {

@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Implements {@code max_in_flight}, and a pause as a quota of 0. A queue with the limit has one
- * partition, which applies the limit by itself. While retired partitions drain, partition 0 gives
- * each a quota, in rounds.
+ * Bounds a partition's deliveries by {@code max_in_flight}, by a pause, which is a quota of 0, and
+ * by its {@link SharedQuotas}. A queue with {@code max_in_flight} has one partition, which applies
+ * the limit by itself. While retired partitions drain, partition 0 gives each a quota, in rounds.
  *
  * <p>Partition 0 stores nothing. After a load or a change of the queue's version, it grants
  * nothing, to itself either, until every partition has committed a quota of 0 and reported its
@@ -37,6 +39,7 @@ public final class InFlightLimit extends BackgroundJob {
   /** A partition needs about a second to get consumers for a new quota. */
   private static final long ROTATION_MILLIS = 5000;
 
+  public final SharedQuotas shared;
   private final Partition partition;
   private final RootView root;
   private final Effects effects;
@@ -54,26 +57,50 @@ public final class InFlightLimit extends BackgroundJob {
   InFlightLimit(
       Partition partition,
       DeliveryTable deliveries,
-      BooleanSupplier hasDemand,
+      LongSupplier countReady,
+      IntSupplier countWaiters,
       Runnable onSpaceFreed) {
     super(partition.jobs);
     this.partition = partition;
     this.root = partition.root;
     this.effects = root.getEffects();
     this.deliveries = deliveries;
-    this.hasDemand = hasDemand;
+    this.hasDemand = () -> countReady.getAsLong() > 0;
     this.onSpaceFreed = onSpaceFreed;
+    shared =
+        new SharedQuotas(
+            partition,
+            deliveries,
+            () ->
+                Math.min(
+                    countReady.getAsLong(),
+                    Math.max(0, getQueueQuota() - deliveries.getInFlightCount())),
+            countWaiters,
+            onSpaceFreed);
   }
 
   boolean isEnabled() {
-    return partition.getQueue().getSettings().getMaxInFlight() != 0 || partition.isPaused();
+    return hasMaxInFlight() || partition.isPaused() || shared.isEnabled();
+  }
+
+  private boolean hasMaxInFlight() {
+    return partition.getQueue().getSettings().getMaxInFlight() != 0;
   }
 
   /** Returns how many messages this partition may have in flight, if the limit is enabled. */
   int getQuota() {
+    return shared.isEnabled()
+        ? Math.min(getQueueQuota(), deliveries.getInFlightCount() + shared.countFree())
+        : getQueueQuota();
+  }
+
+  private int getQueueQuota() {
     QueueEntry queue = partition.getQueue();
     if (partition.isPaused()) {
       return 0;
+    }
+    if (!hasMaxInFlight()) {
+      return Integer.MAX_VALUE;
     }
     if (partition.getIndex() == 0 && queue.getPartitionIndexLimit() <= 1) {
       return queue.getSettings().getMaxInFlight();
@@ -124,7 +151,7 @@ public final class InFlightLimit extends BackgroundJob {
 
   @Override
   protected boolean hasWork() {
-    return isEnabled()
+    return hasMaxInFlight()
         && !partition.isPaused()
         && partition.getIndex() == 0
         && partition.getQueue().getPartitionIndexLimit() > 1;

@@ -209,7 +209,10 @@ public final class LoadReporter {
     if (consumers.isThrottled()) {
       return load.setIsThrottled(true).setIdleConsumerCount(consumers.getWaiterCount()).build();
     }
-    long deliverableCount = consumers.scheduler.countDeliverable();
+    long deliverableCount =
+        Math.max(
+            consumers.scheduler.countDeliverable(),
+            consumers.scheduler.limit.shared.needsConsumer() ? 1 : 0);
     long neededCount = Math.ceilDiv(deliverableCount, Math.max(1, batchSize));
     long expectedCount =
         nowMillis - lastDequeueMillis < EmptyDequeues.RETURN_MILLIS

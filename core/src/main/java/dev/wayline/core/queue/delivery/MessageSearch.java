@@ -166,6 +166,7 @@ final class MessageSearch {
 
   private boolean isAwaitingQuota(List<Reply> replies) {
     return !partition.isPaused()
+        && !partition.getQueue().getSettings().hasLimits()
         && replies.stream().anyMatch(reply -> reply.getCounts().getBlockedCount() > 0)
         && replies.stream().mapToLong(reply -> reply.getCounts().getInFlightCount()).sum()
             < partition.getQueue().getSettings().getMaxInFlight();
