@@ -3,7 +3,7 @@
 - Date: 2027-01-08
 - Summary: Runs at ten and twenty times the peak, on up to 30 servers, and for one hour.
 
-[Performance](../../docs/performance.md) has the current curve. Except for the first two sections, the runs here are from builds before steps 12 to 16 of
+[Ten times the peak](ten-times-the-peak.md) has newer runs. Except for the first two sections and the last, the runs here are from builds before steps 12 to 16 of
 [server speed](server-speed.md). They were too expensive to repeat.
 
 ## Slower machines
@@ -28,7 +28,7 @@ The first version compared CPU percentages. On real servers it fired during comp
 
 ### What remains
 
-On 6360fcd1 the rate of tasks held in all runs, but they measured only 30 s, and the earlier decline began after about a minute. [Performance](../../docs/performance.md#more-servers) has the figures.
+On 6360fcd1 the rate of tasks held in all runs, but they measured only 30 s, and the earlier decline began after about a minute. The last section has the figures.
 Two more runs never started: servers of an earlier run were still using the new store's address.
 
 - **The cold start decides the result.** Twelve servers have a backlog of about 3 million messages after the warm-up. Sixteen with a ramp of 25 s had a wait p99 of 440 to 830 ms. Six cleared their backlog 40 s after the load began.
@@ -112,3 +112,34 @@ messages throughout, for an unknown reason.
 - On SeaweedFS 4.18, with everything on 8 cores and `peer.json` with fewer keys, `objects` reached 1,183 cycles/s within the limits. `packed` finished 7,457 of
   8,000 offered cycles/s after a cold start, with a wait p99 of 1,020 ms.
 - One partition that was offered 80,000 single-message enqueues/s failed calls, and its delivery fell a minute behind.
+
+## The runs of 6360fcd1
+
+Commit 6360fcd1, `peak-small.json` with `--scale` and `--duration 30`. The machines' tunnelled network (MTU 60,000) cannot carry the full payloads. Each server has 4 cores of its own
+virtual machine, and starts cold with the ahead-of-time cache. `packed` has 16 shards for each. Three servers have one store machine and three generator machines (`objects`: 4 and 6 in all). The machines differ in speed.
+
+**Every run carried at least 98% of its offered rate, and none was within the limits.** The backlog of the cold start outlasts the warm-up of 30 s.
+
+| Layout | Servers | Offered | Cycles/s | Wait p99, s | Delivery p99, s | Failed calls | Lost leases |
+|---|--:|--:|--:|---|---|--:|--:|
+| `packed` | 3 | 20,000 | 19,681 | 1.1 | 1.7 | 0 | 0 |
+| | 6 | 40,000 | 40,621 | 1.3 | 11 | 0 | 0 |
+| | 12 | 80,000 | 83,307 | 5.0 to 23 | 21 to 42 | 76 | 621 |
+| | | | 91,281 | 1.6 to 13 | 18 to 34 | 540 | 0 |
+| | | | 85,620 | 3.0 to 24 | 20 to 44 | 63 | 127 |
+| | 24 | 160,000 | 168,379 | 5.2 to 32 | 25 to 48 | 2,281 | 3,614 |
+| `objects` | 8 | 20,000 | 21,850 | 2.3 to 6.3 | 14 to 18 | 0 | 0 |
+
+A range is that of the single seconds, in a run that was stopped before its final check. Its counts include the warm-up, and its interrupted jobs are unknown.
+With 12 and 24 servers, 3.5 to 16 million messages were still waiting at the end. The generators' own delays were not measured, so these runs may partly measure them.
+
+One run had faults, on 16 servers at 80,000 cycles/s after `--ramp 25`. No call failed and no job was interrupted, but 78 leases were lost.
+
+| Change, in turn | Highest wait p99 of a second, s | Below 1 s again after |
+|---|--:|---|
+| None, for 15 s | 0.83 | |
+| A machine is destroyed | 2.3 | 13 s |
+| One is delayed by 250 ms | 3.2 | 10 s |
+| The delay ends | 1.0 | 4 s |
+| Two are cut off for 12 s | 3.2 | Not within those 12 s |
+| They return | 8.5 | Not in the remaining 11 s |
