@@ -116,6 +116,11 @@ public final class RootStalls {
     return false;
   }
 
+  /** Returns whether {@code deadlineMillis} waits for a commit, and none is pending. */
+  public boolean needsCommit(long deadlineMillis) {
+    return pendingSinceMillis == NONE && deadlineMillis > provenMillis;
+  }
+
   /** Returns whether an eviction, which discards this object, could shorten a grace period. */
   public boolean mayDelayDeadline(long deadlineMillis, long nowMillis) {
     return deadlineMillis <= Math.max(nowMillis, gracePeriods.getLatestEndMillis());

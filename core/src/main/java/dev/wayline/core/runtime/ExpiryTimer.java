@@ -49,6 +49,12 @@ final class ExpiryTimer implements Cancellable {
     while (expiries.getNextMillis() <= clock.getMillis() && !clock.isStopped()) {
       long deadlineMillis = clock.toMonotonicMillis(expiries.getNextMillis());
       if (!stalls.tryExpire(deadlineMillis, loop.getMonotonicMillis(), requestCommit)) {
+        // Otherwise a later row's commit, and with it its whole wait, would follow this expiry.
+        long latestMillis = expiries.getLatestDueMillis(clock.getMillis());
+        if (latestMillis > expiries.getNextMillis()
+            && stalls.needsCommit(clock.toMonotonicMillis(latestMillis))) {
+          requestCommit.run();
+        }
         return;
       }
       onExpired.accept(expiries.pollNext());

@@ -30,6 +30,11 @@ public final class ExpiryIndex {
     return nextMillis;
   }
 
+  /** Returns the latest deadline up to {@code nowMillis}, which must have one. */
+  public long getLatestDueMillis(long nowMillis) {
+    return requireNonNull(listsByMillis.floorKey(nowMillis));
+  }
+
   /** Returns the row that expires first, and does not return it again unless it is stored again. */
   public RowKey pollNext() {
     ResidentRow row = requireNonNull(requireNonNull(listsByMillis.firstEntry()).getValue().next);
