@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
@@ -32,11 +33,12 @@ final class DelayedBacklogTest {
     script.cluster.setStoreRequestFilter(
         (_, request) -> !(request instanceof StoreRequest.Get get) || readNames.add(get.name()));
 
+    long earlierEntryCount = script.cluster.sumCounter(Counter.LOG_ENTRIES);
     drainMessages(script, bodies, 20, 100);
 
-    // The checks of a commit log's entries follow the time, and not the messages.
-    readNames.removeIf(name -> name.contains("/witness/") || name.contains("/sentinel/"));
-    assertThat(readNames.size()).isLessThan(MESSAGE_COUNT / 10);
+    // Each entry of a commit log can need one read of the rollback marker.
+    long entryCount = script.cluster.sumCounter(Counter.LOG_ENTRIES) - earlierEntryCount;
+    assertThat(readNames.size() - entryCount).isLessThan(MESSAGE_COUNT / 10);
   }
 
   /** The queue grows meanwhile, so most messages move to other partitions before they are due. */

@@ -42,7 +42,7 @@ final class WeightModelTest {
         startModel("--servers 3 --rate 100 --slowdown 30 --rate-factor 2 --layout packed");
     for (int second = 0; second < 40; second += 2) {
       model.measureFigures(2);
-      assertThat(model.listWeights()).containsOnly(8);
+      assertThat(model.listWeights()).containsExactly(8, 8, 8);
     }
 
     assertThat(model.measureFigures(5).get("busiest_loop")).isGreaterThan(0.99);
