@@ -27,6 +27,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [client-clocks](decisions/client-clocks.md) | 2027-01-08 | Which clocks the clients use for leases and request IDs, and how the CLI orders state writes. |  |
 | [client-failover](decisions/client-failover.md) | 2027-01-08 | How the Java client tells a failed server from an idle one, without causing connection storms. |  |
 | [client-retries](decisions/client-retries.md) | 2027-01-08 | The Java client's retry budget and window, and what settles an attempt with an unknown outcome. |  |
+| [cold-start-under-load](decisions/cold-start-under-load.md) | 2027-01-10 | The recorded cache came from a process that never ran a job, and two optimizing threads slowed a cold server more than they helped it. |  |
 | [cold-start](decisions/cold-start.md) | 2027-01-08 | What compilation costs a server that starts under load, and the options for reducing it. |  |
 | [command-registry](decisions/command-registry.md) | 2027-01-10 | An option in `command.proto` gives each command's entity, priority and memory use, and a root dispatches once. |  |
 | [command-subreaper](decisions/command-subreaper.md) | 2027-01-10 | Each command of `lease run` and `work` has a parent that adopts its orphans, and inherits what it would under `flock`. |  |
@@ -46,15 +47,19 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [fewer-calls](decisions/fewer-calls.md) | 2027-01-10 | A worker sends its next long poll in the packet of its completion, and a consumer's ack can wait for messages. Routing every busy consumer to the owner was reverted. |  |
 | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) | 2027-01-10 | After any unsuccessful attempt, a handler's threads are interrupted and its subprocesses killed. Work that may be another handler's keeps the key, but is not ended. |  |
 | [fleet-failover](decisions/fleet-failover.md) | 2027-01-10 | With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; without the first two it takes 4 to 6 s in place of 7 s and more, and still misses its 3 s. |  |
+| [follow-up-path](decisions/follow-up-path.md) | 2027-01-10 | A commit's follow-ups share one row, and a loop sends one command to each shard. With the changes to the table, a `packed` cycle takes 6 to 7% less CPU time, and these layers 18% less; the aim was half of them. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
+| [general-pauses](decisions/general-pauses.md) | 2027-01-10 | While several servers pause in turn, the failure timeout is 5 s and no weight falls, because the failovers kept an overloaded cluster collapsed. |  |
 | [generator-cost](decisions/generator-cost.md) | 2027-01-10 | Logical clients became callbacks on polling event loops and the history is checked after the run, which made a generator 1.7 to 2.4 times as cheap; it exits with 3 when its own delays affect a result. |  |
 | [goodput-under-overload](decisions/goodput-under-overload.md) | 2027-01-10 | Producers follow a congestion signal, enqueues are refused at once or not at all, and a completion with `next` waits as new work. |  |
 | [group-failure](decisions/group-failure.md) | 2027-01-10 | A group with a removed message ends as failed, in the one commit that used to finish it, and passes that on to the groups that wait for it. |  |
 | [groups](decisions/groups.md) | 2027-01-08 | Detecting that a group has no message left, from counts in each partition and rounds of confirmation. |  |
+| [growing-clusters](decisions/growing-clusters.md) | 2027-01-10 | Transfers of busy consumers follow the partition count, the pause between searches has a limit, and a slower machine loses weight in a busy cluster too. |  |
 | [history-checker](decisions/history-checker.md) | 2027-01-08 | How the checker judges the promises from the clients' records alone, at the peak's rate. |  |
 | [inherited-group](decisions/inherited-group.md) | 2027-01-10 | The task's partition puts its group into the follow-ups at the hand-over, for 2 µs and no call. |  |
 | [inherited-roots](decisions/inherited-roots.md) | 2027-01-08 | A survivor that inherits more roots than its heap holds loads them in turn. |  |
 | [input-progress](decisions/input-progress.md) | 2027-01-10 | Heartbeats carry how far each server's loops have got. An expiry waits for that, for at most 30 s, and one pure function decides it. |  |
+| [json-transcoding](decisions/json-transcoding.md) | 2027-01-10 | One table of fields translates between JSON and protobuf's binary encoding. Parsing takes about 40% less time, and a response is one buffer. |  |
 | [key-expiry](decisions/key-expiry.md) | 2027-01-08 | Which clock measures a key's idle time, how idle keys are found and removed, and how history is kept. |  |
 | [key-index](decisions/key-index.md) | 2027-01-08 | How key names are stored for sorted listings in each layout, and what that costs a cycle. |  |
 | [key-prefetch](decisions/key-prefetch.md) | 2027-01-08 | A partition with a backlog acquires keys ahead of its workers. |  |
@@ -70,14 +75,14 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [order-and-limit](decisions/order-and-limit.md) | 2027-01-08 | A queue with `ordered_by_key` or `max_in_flight` has one partition; what that costs. |  |
 | [outage-time](decisions/outage-time.md) | 2027-01-08 | A root's clock stops while no server can commit, so that a store outage expires no lease. | [expiry-rule](decisions/expiry-rule.md) (its grace periods) |
 | [overlapping-next](decisions/overlapping-next.md) | 2027-01-08 | The `next` of a completion waits at its partition while the completion commits on the key. | [partition-state-machine](decisions/partition-state-machine.md) (how a `next` reaches the partition) |
-| [owner-routing](decisions/owner-routing.md) | 2027-01-08 | Clients compute a root's owner and call it directly. |  |
+| [owner-routing](decisions/owner-routing.md) | 2027-01-08 | Busy clients compute a root's owner and call it directly, and busy consumers follow a hint. |  |
 | [packages-and-names](decisions/packages-and-names.md) | 2027-01-10 | `queue` and `cluster` have layered subpackages, backup is a module, and internal metaphors have technical names. |  |
 | [paged-table](decisions/paged-table.md) | 2027-01-08 | Format 2 keeps free keys and waiting messages in paged rows, so that memory follows the work in progress. |  |
 | [partition-locality](decisions/partition-locality.md) | 2027-01-08 | A task, its key and its worker stay on one server, so that fewer commands are forwarded. |  |
 | [partition-state-machine](decisions/partition-state-machine.md) | 2027-01-10 | Deliveries are mutable rows of one table with checked transitions, and rules append effects to a buffer. That made the code easier to check, but not shorter, and saved little CPU time. |  |
-| [peer-links](decisions/peer-links.md) | 2027-01-08 | One connection to each peer, with frames that leave on a tick. |  |
+| [peer-links](decisions/peer-links.md) | 2027-01-08 | One connection to each peer, with frames that leave on a tick, on as few threads as suffice. |  |
 | [peer-safety](decisions/peer-safety.md) | 2027-01-08 | Servers cooperate only after they have proved that they share a bucket, and a forward expires in any buffer. |  |
-| [phased-loops](decisions/phased-loops.md) | 2027-01-10 | A tick of 6 ms saved a tenth of the CPU time and added 7 ms to a task's wait. It was reverted, because the latency targets have no slack. |  |
+| [phased-loops](decisions/phased-loops.md) | 2027-01-10 | A tick of 10 ms saves 18% of the loops' time in both layouts, and adds 10 to 30 ms to a task's wait. Longer ticks, fewer wake-ups and finer phases gain little more. |  |
 | [placement](decisions/placement.md) | 2027-01-08 | A table of slots balances roots over servers and loops with the fewest moves. |  |
 | [planted-bugs-with-directed-tests](decisions/planted-bugs-with-directed-tests.md) | 2027-01-09 | A planted bug that random seeds miss names a directed test. |  |
 | [priorities](decisions/priorities.md) | 2027-01-08 | How priorities and attributes are stored and scheduled, at no cost to queues that do not use them. |  |
@@ -103,6 +108,8 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [server-return](decisions/server-return.md) | 2027-01-08 | A server that returns from an isolation takes its roots back in steps. |  |
 | [server-security](decisions/server-security.md) | 2027-01-08 | Authentication and authorization happen in one place for all transports. |  |
 | [server-transports](decisions/server-transports.md) | 2027-01-08 | gRPC, HTTP and peer frames share one port. |  |
+| [shard-count](decisions/shard-count.md) | 2027-01-10 | Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops; a step still stalls in a cluster near its capacity. |  |
+| [shared-limits](decisions/shared-limits.md) | 2027-01-10 | The catalog reserves each limit's units for partitions, which keep their quotas in memory and return them by ordered reports. A rate's burst includes the reserved tokens, so no quota needs an expiry. |  |
 | [simulating-late-requests](decisions/simulating-late-requests.md) | 2027-01-08 | The simulation delivers requests, forwards and store writes that waited for minutes. |  |
 | [simulation](decisions/simulation.md) | 2027-01-08 | The design of the deterministic simulation, and the bugs that it found. |  |
 | [single-messages](decisions/single-messages.md) | 2027-01-08 | Listing, redriving and deleting single messages while they move between partitions. |  |
@@ -130,6 +137,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [weights-by-delay](decisions/weights-by-delay.md) | 2027-01-10 | A server's weight follows its queueing delay and its throughput; the rules on CPU percentages are gone. |  |
 | [withheld-messages-flag](decisions/withheld-messages-flag.md) | 2027-01-10 | The reply has `has_withheld_messages`, and the partition no longer probes keys to prove that none of them has just become free. |  |
 | [witness-cost](decisions/witness-cost.md) | 2027-01-08 | A check of the witness takes one write, so that a quiet server's calls are not slowed. |  |
+| [young-generation](decisions/young-generation.md) | 2027-01-10 | A fixed third of the heap left a backlogged server no room for survivors, and caused a full collection every 5 s. The third is now a maximum. |  |
 
 ## Measurements
 
@@ -141,12 +149,15 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [client-call-cost](measurements/client-call-cost.md) | 2027-01-08 | The CPU time of one client call against its roofline, and the attempts that gained nothing. |  |
 | [cycle-cpu](measurements/cycle-cpu.md) | 2027-01-08 | The changes that reduced a cycle's CPU time, with each one's effect, and those that were dropped. |  |
 | [fairness](measurements/fairness.md) | 2027-01-08 | Directed tests of fairness and resumption on the virtual clock, with their figures and the bugs that they found. |  |
+| [fault-rows](measurements/fault-rows.md) | 2027-01-10 | The slow server and the failed calls were faults of the client; a failover still waits for reconnections, and a total crash for its enqueues. |  |
 | [fleet-cpu](measurements/fleet-cpu.md) | 2027-01-08 | CPU time limits the fleet of 30,000 connections; the runs in both layouts. |  |
 | [fleet-http](measurements/fleet-http.md) | 2027-01-08 | The cause of a 15 s stall with 30,000 HTTP clients, and the results after the changes. |  |
 | [front-end-cpu](measurements/front-end-cpu.md) | 2027-01-10 | Decoding, the frontend and routing take 18% of a cycle, no method over 1.5%. Fewer copies saved 12% of the allocation and about 2% of the time; sockets and TLS cost as much again. |  |
 | [hot-lease](measurements/hot-lease.md) | 2027-01-08 | Order and hand-off rate with 3,000 waiters and 3,000 pollers on one key. |  |
+| [independent-check-0-5](measurements/independent-check-0-5.md) | 2027-01-10 | Schedules lost tasks and follow-ups in `packed`, and the Python worker's child processes had four faults. The audit found no violation across logs and shard changes. |  |
 | [independent-check](measurements/independent-check.md) | 2027-01-08 | The audits that models wrote from the documentation alone, with their findings and runs. |  |
 | [memory-latency](measurements/memory-latency.md) | 2027-01-08 | Experiments that looked for one cause behind a flat CPU profile, and found none. |  |
+| [objects-cycle](measurements/objects-cycle.md) | 2027-01-10 | Redirects, checks and relays made a quarter of the cycle's latency. The CPU time is flat, and its aim of 0.60 ms was not shown. |  |
 | [overload-decline](measurements/overload-decline.md) | 2027-01-08 | An unsuccessful search, on small clusters, for the cause of the decline of twelve overloaded servers. |  |
 | [overload-trial](measurements/overload-trial.md) | 2027-01-09 | Whether holders keep their leases on twelve servers that share four CPUs. |  |
 | [postgres-comparison](measurements/postgres-comparison.md) | 2027-01-08 | The job cycle on PostgreSQL and on Wayline, with and without batches. |  |
@@ -156,7 +167,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
 | [table-cpu](measurements/table-cpu.md) | 2027-01-08 | The changes that reduced the CPU time of flushes, lookups and commits. |  |
-| [ten-times-the-peak](measurements/ten-times-the-peak.md) | 2027-01-10 | Where the time goes on 12 and 24 separate servers, and what limits 100. |  |
+| [ten-times-the-peak](measurements/ten-times-the-peak.md) | 2027-01-10 | Twelve separate servers carry 48,000 cycles/s within the limits and saturate near 75,000; 24 carry 96,000. Where their time goes, and what limits 100 servers and Amazon S3. |  |
 | [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
@@ -289,6 +300,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [crash-restarts-long-lease](bugs/leases/crash-restarts-long-lease.md) | 2027-01-09 | A crash of all servers lost the time since the last grant |  |
 | [departed-waiters-fill-limit](bugs/leases/departed-waiters-fill-limit.md) | 2027-01-09 | Waiters that had given up filled the limit of waiters |  |
 | [descriptor-limit-fences-holders](bugs/leases/descriptor-limit-fences-holders.md) | 2027-01-09 | A server without file descriptors fences healthy holders |  |
+| [expiries-wait-in-series](bugs/leases/expiries-wait-in-series.md) | 2027-01-10 | Two expiries in one root waited 30 s each |  |
 | [expiry-late-after-restart](bugs/leases/expiry-late-after-restart.md) | 2027-01-09 | A dead holder's key expired a whole retention late |  |
 | [frozen-candidates-block-reconnection](bugs/leases/frozen-candidates-block-reconnection.md) | 2027-01-10 | Handshakes with a frozen server blocked the reconnection |  |
 | [isolated-server-expires-held-leases](bugs/leases/isolated-server-expires-held-leases.md) | 2027-01-09 | A server without peer links expired the leases of healthy holders |  |
