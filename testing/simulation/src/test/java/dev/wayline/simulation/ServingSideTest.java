@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.GetClusterStatusRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.GetLeaseResponse;
 import dev.wayline.api.v1.GetStateRequest;
@@ -72,6 +73,17 @@ final class ServingSideTest {
     scheduler.runForMillis(20_000);
 
     assertThat(listServing()).isEqualTo(2 * laterCount > serverCount ? later : listOthers(later));
+  }
+
+  @Test
+  void excludedServerTakesItsRootsBackInSteps() {
+    String address = addresses.getFirst();
+    splitOff(List.of(address));
+
+    scheduler.runForMillis(SPLIT_MILLIS + 4_000);
+    assertThat(readWeight(address)).isBetween(1, 3);
+    scheduler.runForMillis(12_000);
+    assertThat(readWeight(address)).isEqualTo(8);
   }
 
   @Test
@@ -263,10 +275,22 @@ final class ServingSideTest {
         .awaitSuccess();
   }
 
+  private int readWeight(String address) {
+    var read = GetClusterStatusRequest.newBuilder().setLocalOnly(true);
+    return awaitResponse(address, Request.newBuilder().setGetClusterStatus(read))
+        .getGetClusterStatus()
+        .getServers(0)
+        .getShareEighths();
+  }
+
   private Response readLease(String address) {
+    return awaitResponse(
+        address, Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("key")));
+  }
+
+  private Response awaitResponse(String address, Request.Builder request) {
     List<Response> responses = new ArrayList<>();
-    var read = Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("key"));
-    sendRequest(address, read, responses);
+    sendRequest(address, request, responses);
     assertThat(scheduler.runUntil(() -> !responses.isEmpty(), 5_000)).isTrue();
     return responses.getFirst();
   }

@@ -325,6 +325,8 @@ public final class Membership {
   private void updateWeight() {
     if (phase == Phase.SERVING && isolationDetector.isLongAbsence()) {
       weights.recordAbsence("the store does not answer it");
+    } else if (phase == Phase.SERVING && isExcluded) {
+      weights.recordAbsence("another side serves");
     } else if (phase == Phase.SERVING) {
       weights.setPausesGeneral(heartbeats.arePausesGeneral());
       weights.countTick(latencyMonitor.getHealth(), listOwningPeers());
