@@ -146,6 +146,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [baseline-0.4.0](measurements/baseline-0.4.0.md) | 2027-01-10 | With the new generator, 2999cb35 sustained 8,455 cycles/s in `packed` on three servers of 2 cores, and 3,769 as a third of the fleet on 1 core each; its searches in `objects` and all its overloads were cut off and are missing. |  |
 | [bench-fleet](measurements/bench-fleet.md) | 2027-01-08 | What the bench needed for 30,000 connections, stored tasks and suspended workers, and what those loads showed. |  |
 | [bounded-memory](measurements/bounded-memory.md) | 2027-01-08 | Real servers with 1 GiB heaps under large buckets, and the memory estimates against heap histograms. |  |
+| [changed-tests-review](measurements/changed-tests-review.md) | 2027-01-10 | A model that wrote none of the changes compared each changed test with its earlier form. Four were weaker; two are restored, and none was seen to hide a wrong answer. |  |
 | [client-call-cost](measurements/client-call-cost.md) | 2027-01-08 | The CPU time of one client call against its roofline, and the attempts that gained nothing. |  |
 | [cycle-cpu](measurements/cycle-cpu.md) | 2027-01-08 | The changes that reduced a cycle's CPU time, with each one's effect, and those that were dropped. |  |
 | [fairness](measurements/fairness.md) | 2027-01-08 | Directed tests of fairness and resumption on the virtual clock, with their figures and the bugs that they found. |  |
