@@ -14,13 +14,18 @@ Three of the first six runs had 17 to 27% of steal time, and are left out. They 
 
 | Fault | Seen | Cause | Change |
 |---|---|---|---|
-| Total crash | 6,423 failed calls in its second second | A poll that is sent with a completion was ended after 1 s, and failed if no server had it | It is retried after the completion. Then 0 in four runs |
+| Total crash | 6,423 failed calls in its second second | A poll that is sent with a completion was ended after 1 s, and failed if no server had it | It is retried after the completion. Then 0 in four runs of one crash |
 | Total crash | Over 27 s | [The compilers](../decisions/cold-start-under-load.md) | 16.1 s in `packed` |
-| Throttled server | 19.8 s, with the survivors at 3 of their 8 cores. After 4 s, only enqueues were unhealthy | It deferred enqueues for up to 12 s before it gave up its roots. They kept their slots in windows that its congestion had shrunk. That is inferred from the timeline | A client drops the delays and its window when that server sends it away |
+| Throttled server | 19.8 s, with the survivors at 3 of their 8 cores. After 4 s, only enqueues were unhealthy | It deferred enqueues for up to 12 s before it gave up its roots. They kept their slots in windows that its congestion had shrunk. That is inferred from the timeline | A client drops the delays and its window when that server sends it away. Then 3.9 s, of which 2.5 s were the detection. The wait p99 of those 40 s was 2.7 s |
 | Distant server | Its weight fell after 6.7 s | Beside a returning peer, it seemed to have more load than the median | Only the peers of the highest weight count. Tested, not measured |
 | End of a pause | The weight went to 0, and 0.2 s later to 8 | Without peers a server takes everything | An excluded server starts from 0 |
 | Store outage, `objects` | Unhealthy for 11.6 s after its end, with 2.5 to 3.6 cores in the compilers | Code that had never met an outage | 8.0 s, which is the limit, with 1 to 1.9 cores. The new cache, the flags and a cheaper cycle were not separated |
 | Fleet, `packed` | Kill 3.6 s, pause 7.1 s, isolation 4.2 s; wait p99 2.5 s; 2.7% steal time | See below | None |
+| Split fleet, `objects` | 5.4 s; wait p99 3.8 s over 40 s; no failed call or lapsed lease | Two servers use 7 of their 8 cores | Earlier it had 2,040 failed calls, probably those polls |
+| `overload.json`, `packed`, 75 of its 120 s | Delivery p99 10.9 s; worst 5 s 3,983 cycles/s; no failed call | | None |
+
+The outage still failed 213 calls, and 582 leases lapsed and were resumed.
+The throttled server probes again after 16 s, and relapses after 9 s more. No search with overloads was run, nor any fault over HTTP.
 
 ## The fleet's failover
 
