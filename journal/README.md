@@ -172,7 +172,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
-| [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is within twice its limit, and is mostly the store's writes. Its CPU time is five times the limit in `packed` and three times in `objects`, evenly on all loops. |  |
+| [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is a little over twice its limit, and is mostly the store's writes. Its CPU time is 3.7 times the limit in `packed` and 2.9 times in `objects`, evenly on all servers. |  |
 
 ## Bugs
 

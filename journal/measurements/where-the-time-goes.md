@@ -1,7 +1,7 @@
 # Where the fleet's time goes
 
 - Date: 2027-01-10
-- Summary: The fleet's latency is within twice its limit, and is mostly the store's writes. Its CPU time is five times the limit in `packed` and three times in `objects`, evenly on all loops.
+- Summary: The fleet's latency is a little over twice its limit, and is mostly the store's writes. Its CPU time is 3.7 times the limit in `packed` and 2.9 times in `objects`, evenly on all servers.
 
 ## Method
 
@@ -41,7 +41,38 @@ Commit 1144d7de, with the commit log turned on.
 Servers use no disk. No loop or server is last: the load is even. The slowest 1% of calls take about twice the median, as the store's writes do (p99 120 ms, and 0.5% take a second unless they are hedged).
 I did not trace single slow calls.
 
-## What follows
+### What follows
 
 Calls mostly wait for the store, and the latency is 1.9 and 2.2 times its limit. The rate for each core is what is far from its limit, so each loop needs less to do.
 The largest part is the transport, of which system calls are only a fifth: a loop wakes about once a cycle, and runs cold code for each event.
+
+## After it
+
+Commit 31944ef3, on another machine of 32 cores (AMD EPYC), with 40 s of measurement and under 0.1% of steal time. The bench reports these figures itself.
+`packed` has the medians of three runs that alternated with 0.4.0's servers, each with its own ahead-of-time cache. The other two columns have one run. No run had a violation, a failed call or a lost lease.
+
+| | 0.4.0, `packed` | `packed` | Limit | `packed`, HTTP | `objects` | Limit |
+|---|--:|--:|--:|--:|--:|--:|
+| Cycle p50 / p90 / p99, ms | 433 / 544 / 674 | 415 / 515 / 647 | 180 | 433 / 539 / 679 | 554 / 687 / 882 | 267 |
+| Wait for the task | 246 / 355 / 479 | 264 / 365 / 497 | 120 | 255 / 359 / 492 | 379 / 501 / 686 | 207 |
+| `complete` | 113 / 165 / 246 | 114 / 156 / 244 | 60 | 118 / 163 / 254 | 81 / 123 / 206 | 60 |
+| Its mean wait for admission, ms | | 2 | | 2 | 3 | |
+| For its commit to start | | 25 | | 26 | 1 | |
+| For the write and its check | | 82 | | 83 | 72 | |
+| For forwards | | 2 | | 4 | 3 | |
+| CPU time, µs a cycle | 863 (827 to 879) | 503 (489 to 529) | 135 | 599 | 881 | 300 |
+| Dollars per million cycles | 0.92 | 0.39 | | 0.38 | 12.47 | 10.40 |
+| A loop computes | | 22% | | 29% | 38% | |
+| A loop sends | | 7% | | 6% | 14% | |
+| A loop waits for a core or a collection | | 7% | | 6% | 7% | |
+| A loop waits for clients and the store | | 64% | | 60% | 41% | |
+| Least and most busy server, cores | 2.1, 2.4 | 1.2, 1.5 | | 1.5, 1.7 | 2.3, 2.4 | |
+
+The rate for each core is 1.7 times that of 0.4.0, and the median wait is 18 ms longer. Latencies differ between the two machines, so compare them only within one table.
+Against 0.4.0's servers, the bench prints 0 for the metrics that they lack; those cells are empty here.
+
+## What stands in the way
+
+- **CPU time follows the number of calls and system calls.** After the tick, sending takes 12% of a server, reading 11%, the control loop and the compilers 8% each, and the rules and table 28%, with no method above 1.1%. A tick of 40 ms would save 10% more, for 90 ms of wait.
+- **Latency is writes in sequence.** Three quarters of a completion is its one write. Starting commits sooner would cost more writes.
+- **At ten times the peak,** the limits are the cold start and the doubling of the shards; see [those runs](ten-times-the-peak.md).
