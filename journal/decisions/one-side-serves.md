@@ -58,7 +58,8 @@ The commit removes 1,049 lines of Java from `core` and adds 606. Seeds 1,000 to 
 
 - A holder that knows only the excluded side loses its lease.
 - Below feature level 4 no list is stored, because 0.4.0 overwrites `clocks`. At first both sides served there. A server without any peer now stops when it reads a version whose cluster time is after its loss of the quorum.
-  With a peer it cannot tell whose version that is, and a server of 0.4.0 never stops.
+  With a peer it could not tell whose version that was, until I noticed that the first clock reading is the writer's own, in 0.4.0 too. Now a minority of any size stops.
+  It also ignores its own side's versions, or the second server would never take over after the first. A server of 0.4.0 never stops, and by reasoning, two sides without a majority can take over at once.
 - A server without the quorum cannot tell lagging reads from a running writer. If the stopped servers' hosts are down, or its own address is new, it can refuse calls for the lag and 4 s more.
 - A new server whose reads find no `clocks` at all took the bucket for empty, and served. That fenced holders before too. Its failed creation of the object now excludes it.
 - If only the serving side's writes take 900 ms, a dead holder's key is free 7.8 to 9.2 s late, because the fast minority no longer ends the lease. Without a partition such writes give 5.7 to 7.8 s, so most of it is the expiry rule's.

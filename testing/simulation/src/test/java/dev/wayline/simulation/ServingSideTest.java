@@ -13,6 +13,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,21 @@ final class ServingSideTest {
     scheduler.runForMillis(20_000);
 
     assertThat(listServing()).isEqualTo(2 * laterCount > serverCount ? later : listOthers(later));
+  }
+
+  /** No list is stored then, and a version of the object may come from the minority itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void minorityOfTwoStopsBelowFeatureLevel4AndTakesOverTogether(int index) {
+    startCluster(5, Cluster::useRelease04);
+    List<String> minority = Stream.of(index, (index + 1) % 5).sorted().map(addresses::get).toList();
+
+    splitOff(minority);
+    verifyServing(listOthers(minority), 5_000);
+    listOthers(minority).forEach(address -> cluster.getProcess(address).killHost());
+    scheduler.runForMillis(6_000);
+
+    verifyServing(minority, 10_000);
   }
 
   @Test
@@ -226,7 +242,11 @@ final class ServingSideTest {
   }
 
   private void startCluster(int serverCount) {
-    simulation = Simulations.createSimulation(Layout.PACKED, serverCount);
+    startCluster(serverCount, _ -> {});
+  }
+
+  private void startCluster(int serverCount, Consumer<Cluster> prepareCluster) {
+    simulation = Simulations.createSimulation(Layout.PACKED, serverCount, prepareCluster);
     cluster = simulation.cluster;
     scheduler = simulation.scheduler;
     addresses = cluster.getScenario().getAddresses();

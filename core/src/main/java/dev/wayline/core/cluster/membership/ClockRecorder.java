@@ -25,6 +25,7 @@ public final class ClockRecorder {
 
   private final Storage storage;
   private int readCount;
+  private long writerProcessId;
   private ClockChecks.Reading saved = ClockChecks.Reading.NONE;
 
   public ClockRecorder(Storage storage) {
@@ -34,6 +35,11 @@ public final class ClockRecorder {
   /** Returns the reading with the highest cluster time that has been read or written. */
   ClockChecks.Reading getSavedReading() {
     return saved;
+  }
+
+  /** Returns the process that wrote the version of the last read, or 0. */
+  long getWriterProcessId() {
+    return writerProcessId;
   }
 
   boolean isLoaded() {
@@ -72,6 +78,7 @@ public final class ClockRecorder {
 
   /** Passes the serving list and the tag to {@code onList}. A missing object has an empty tag. */
   void importRead(GetResult result, BiConsumer<ServingList, String> onList) {
+    writerProcessId = 0;
     if (result instanceof Found found) {
       onList.accept(importReadings(found), found.tag());
     } else if (result instanceof NotFound) {
@@ -90,6 +97,8 @@ public final class ClockRecorder {
       ClockReadings readings =
           Envelope.decodeObject(found.body(), Envelope.Kind.CLOCKS, ClockReadings.parser());
       storage.processClocks().importReadings(storage.loop(), readings);
+      writerProcessId =
+          readings.getReadingsCount() > 0 ? readings.getReadings(0).getProcessId() : 0;
       updateSavedReading(
           new ClockChecks.Reading(
               readings.getClusterTimeMs(),

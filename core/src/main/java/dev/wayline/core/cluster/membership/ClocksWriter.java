@@ -141,8 +141,15 @@ final class ClocksWriter {
             (result, _) -> {
               isReading = false;
               long knownMillis = recorder.getSavedReading().clusterMillis();
-              recorder.importRead(result, quorum::acceptRead);
+              recorder.importRead(
+                  result,
+                  (list, tag) -> {
+                    if (storesList() || !isWriterConnected()) {
+                      quorum.acceptRead(list, tag);
+                    }
+                  });
               if (!storesList()
+                  && !isWriterConnected()
                   && recorder.getSavedReading().clusterMillis()
                       > Math.max(knownMillis, quorumLossClusterMillis)) {
                 quorum.recordOtherWriter();
@@ -150,6 +157,15 @@ final class ClocksWriter {
               onResult.run();
               return true;
             });
+  }
+
+  /** A version from this side is no sign that another one runs, and must not delay a takeover. */
+  private boolean isWriterConnected() {
+    return heartbeats.getPeers().stream()
+        .anyMatch(
+            peer ->
+                peer.processId == recorder.getWriterProcessId()
+                    && quorum.isConnected(peer.address));
   }
 
   private void writeObject(ServingList list) {

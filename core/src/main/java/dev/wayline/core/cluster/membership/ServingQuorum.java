@@ -168,12 +168,13 @@ final class ServingQuorum {
     list = localList.toBuilder().clearSequence().build();
   }
 
-  /**
-   * Takes a version without a list that was written after this server lost the quorum. With a
-   * connected peer, that may be the writer.
-   */
+  /** Takes a version without a list that another side wrote after this one lost the quorum. */
   void recordOtherWriter() {
-    isExcluded |= !hasQuorum() && connectedAddresses.size() == 1;
+    isExcluded |= !hasQuorum();
+  }
+
+  boolean isConnected(String serverAddress) {
+    return connectedAddresses.contains(serverAddress);
   }
 
   /** An older list can be the newest version: after damage, a deletion or a late write. */
