@@ -33,7 +33,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Causes each symptom of docs/operations.md, and runs its commands as they are written. A test's
+ * Causes each symptom of docs/runbook.md, and runs its commands as they are written. A test's
  * display name is the symptom's heading. The commands' arguments come from earlier commands'
  * output.
  */
@@ -276,10 +276,9 @@ class RunbookTest {
   }
 
   private static Map<String, String> readSections() throws IOException {
-    String page = Files.readString(Shell.REPOSITORY.resolve("docs/operations.md"));
+    String page = Files.readString(Shell.REPOSITORY.resolve("docs/runbook.md"));
     return Maps.uniqueIndex(
-        Iterables.skip(
-            Splitter.on("\n### ").split(page.substring(page.indexOf("## What to do when"))), 1),
+        Iterables.skip(Splitter.on("\n## ").split(page), 1),
         section -> section.lines().findFirst().orElseThrow());
   }
 
