@@ -13,6 +13,10 @@
  *
  * <p>A message to another root leaves after its sender's commit. Within one root it is delivered at
  * once, so steps 1 and 2 are one commit, and steps 3 and 4 another.
+ *
+ * <p>After a change of owner, a partition loads the moved keys of its tasks in flight, which resend
+ * their results, and a key asks a moved partition whether its lease was ever claimed ({@code
+ * ClaimVerifier}).
  */
 @NullMarked
 package dev.wayline.core.task;

@@ -1,6 +1,6 @@
 package dev.wayline.core.queue.delivery;
 
-/** The states of a {@link DeliveryRow}. docs/architecture.md draws the transitions. */
+/** The states of a {@link DeliveryRow}. docs/task-protocol.md draws the transitions. */
 enum DeliveryState {
   /** A dequeue or the prefetch has taken it, and no request to its key is open. */
   SELECTED,
