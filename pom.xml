@@ -17,7 +17,7 @@
     <module>api</module>
     <module>core</module>
     <module>transport</module>
-    <module>store-s3</module>
+    <module>store</module>
     <module>backup</module>
     <module>testing/store-simulator</module>
     <module>server</module>

@@ -182,7 +182,7 @@ class ArchitectureTest {
     Pattern check =
         Pattern.compile(
             "RELEASE_0_[1-3]|(isActive\\(|[<>=]=?)\\s*FeatureLevel\\.(RELEASE_0_4|OLDEST)|(isActive\\(|Level\\(\\)\\s*[<>=]=?)\\s*\\d");
-    for (String module : List.of("core", "transport", "store-s3", "backup", "server", "cli")) {
+    for (String module : List.of("core", "transport", "store", "backup", "server", "cli")) {
       try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           if (!file.toString().contains("/migration/")) {
