@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.store.ProbeResult;
-import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
+import dev.wayline.store.StoreFactory;
 import dev.wayline.store.StoreOptions;
 import dev.wayline.store.StoreProbe;
 import dev.wayline.store.StoreRisk;
@@ -63,7 +63,7 @@ abstract class BucketCommand implements Callable<Integer> {
     }
     StoreConfig config = storeOptions.toConfig();
     EventLoopGroup group = NettyTransport.createEventLoopGroup(1, verb);
-    try (S3StoreFactory stores = new S3StoreFactory(config)) {
+    try (StoreFactory stores = new StoreFactory(config)) {
       NettyLoop loop = NettyLoop.wrapGroup(group).getFirst();
       commandLine
           .getOut()
@@ -79,7 +79,7 @@ abstract class BucketCommand implements Callable<Integer> {
     }
   }
 
-  private ObjectStore openStore(NettyLoop loop, S3StoreFactory stores)
+  private ObjectStore openStore(NettyLoop loop, StoreFactory stores)
       throws InterruptedException, UnusableBucketException {
     ObjectStore store = stores.createStore(loop.getEventLoop());
     if (probesStore) {

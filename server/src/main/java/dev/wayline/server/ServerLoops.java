@@ -9,7 +9,7 @@ import dev.wayline.core.port.NodeConfig;
 import dev.wayline.core.port.WarmUp;
 import dev.wayline.server.metrics.StoreMetrics;
 import dev.wayline.server.peer.PeerNetwork;
-import dev.wayline.store.S3StoreFactory;
+import dev.wayline.store.StoreFactory;
 import dev.wayline.transport.NettyTransport;
 import dev.wayline.transport.Tick;
 import dev.wayline.transport.UncaughtExceptions;
@@ -37,7 +37,7 @@ final class ServerLoops implements AutoCloseable {
       String threadName,
       int threadCount,
       ServerConfig config,
-      S3StoreFactory stores,
+      StoreFactory stores,
       ServerHooks hooks,
       Thread.UncaughtExceptionHandler onException) {
     this.config = config;

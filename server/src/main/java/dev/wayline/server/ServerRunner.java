@@ -10,8 +10,8 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.server.connection.ConnectionLimit;
 import dev.wayline.store.ProbeResult;
 import dev.wayline.store.RoutingCheck;
-import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
+import dev.wayline.store.StoreFactory;
 import dev.wayline.store.StoreProbe;
 import dev.wayline.transport.DescriptorBudget;
 import java.io.IOException;
@@ -56,7 +56,7 @@ record ServerRunner(
         .addKeyValue("authentication", config.security().authenticator().isEnabled())
         .log("Starting");
     DescriptorBudget descriptors = ConnectionLimit.createBudget(config.maxConnectionCount());
-    try (S3StoreFactory stores = new S3StoreFactory(storeConfig, descriptors);
+    try (StoreFactory stores = new StoreFactory(storeConfig, descriptors);
         ServerLoops loops =
             new ServerLoops(
                 "wayline", threadCount, config, stores, hooks, ServerRunner::exitAfterException)) {
@@ -73,7 +73,7 @@ record ServerRunner(
     }
   }
 
-  private int startNode(ServerLoops loops, S3StoreFactory stores, Semaphore connectionPermits)
+  private int startNode(ServerLoops loops, StoreFactory stores, Semaphore connectionPermits)
       throws IOException, InterruptedException, UnusableBucketException {
     // First, so that nothing is written to a mistyped prefix.
     Format format =
@@ -106,7 +106,7 @@ record ServerRunner(
         loops.createServer(nodeConfig, localState, warmUp, connectionPermits), nodeConfig);
   }
 
-  static void checkRouting(S3StoreFactory stores, NettyLoop loop)
+  static void checkRouting(StoreFactory stores, NettyLoop loop)
       throws InterruptedException, UnusableBucketException {
     Optional<String> mismatch =
         RoutingCheck.findMismatch(stores.createEndpointStores(loop.getEventLoop()));

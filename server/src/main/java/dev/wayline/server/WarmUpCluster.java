@@ -22,8 +22,8 @@ import dev.wayline.server.security.Tls;
 import dev.wayline.server.security.TokenFile;
 import dev.wayline.server.warmup.MemoryBucket;
 import dev.wayline.server.warmup.SyntheticLoad;
-import dev.wayline.store.S3StoreFactory;
 import dev.wayline.store.StoreConfig;
+import dev.wayline.store.StoreFactory;
 import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -175,8 +175,8 @@ final class WarmUpCluster implements WarmUp {
     String bucketName = UUID.randomUUID().toString();
     HostAndPort bucket =
         toHostAndPort(new MemoryBucket(bucketName, MEMORY_BYTES).bindPort(clientLoop));
-    S3StoreFactory stores =
-        S3StoreFactory.createWithoutCredentials(
+    StoreFactory stores =
+        StoreFactory.createWithoutCredentials(
             StoreConfig.parse("s3://" + bucketName, List.of("http://" + bucket), "local"));
     closer.register(stores::close);
 

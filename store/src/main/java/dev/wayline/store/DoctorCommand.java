@@ -9,6 +9,7 @@ import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import dev.wayline.store.StoreMeasurement.Summary;
+import dev.wayline.store.s3.BucketSettings;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,7 +115,7 @@ public final class DoctorCommand implements Callable<Integer> {
           new StoreMeasurement(standalone.getStore(), objects, index, notFoundTimeout)
               .measureOperations());
       String name = objects.createName(objects.selectShard(index, 0));
-      S3Queries.fetchWriteHeaders(standalone.getStore(), name)
+      StoreQueries.fetchSettingHeaders(standalone.getStore(), name)
           .join()
           .map(BucketSettings::listWarnings)
           .ifPresent(warnings::addAll);

@@ -10,13 +10,13 @@ import io.netty.channel.EventLoopGroup;
 /** A store with an event loop of its own, for commands that run no server. */
 public final class StandaloneStore implements AutoCloseable {
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "store");
-  private final S3StoreFactory factory;
+  private final StoreFactory factory;
   private final FutureStore store;
 
   public StandaloneStore(StoreConfig config) {
     EventLoop loop = group.next();
-    factory = new S3StoreFactory(config);
-    store = new FutureStore(factory.createS3Store(loop), loop);
+    factory = new StoreFactory(config);
+    store = new FutureStore(factory.createStore(loop), loop);
   }
 
   public FutureStore getStore() {

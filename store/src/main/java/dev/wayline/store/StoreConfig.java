@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.InetAddresses;
+import dev.wayline.store.http.Endpoint;
+import dev.wayline.store.s3.Addressing;
+import dev.wayline.store.s3.Encryption;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
@@ -56,7 +59,7 @@ public record StoreConfig(
     boolean needsVirtualHost =
         endpoints.isEmpty() ? addressing.usesFips() : addressing.usesVirtualHost();
     checkArgument(
-        !needsVirtualHost || isDnsLabel(bucket),
+        !needsVirtualHost || Addressing.isDnsLabel(bucket),
         "FIPS endpoints and --store-virtual-host need a bucket name of lowercase letters, digits and hyphens, got '%s'",
         bucket);
     checkArgument(
@@ -91,9 +94,8 @@ public record StoreConfig(
     return "s3://" + bucket + "/" + prefix;
   }
 
-  /** A wildcard certificate covers one DNS label, so any other bucket name needs path style. */
-  static boolean isDnsLabel(String bucket) {
-    return bucket.matches("[a-z0-9][a-z0-9-]{1,61}[a-z0-9]");
+  List<Endpoint> listEndpoints() {
+    return addressing.listEndpoints(bucket, region, endpoints);
   }
 
   private static URI parseEndpoint(String url) {

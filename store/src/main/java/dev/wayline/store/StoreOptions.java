@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import dev.wayline.store.s3.Addressing;
+import dev.wayline.store.s3.Encryption;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;

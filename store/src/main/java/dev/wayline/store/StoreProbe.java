@@ -8,6 +8,9 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
+import dev.wayline.store.http.Endpoint;
+import dev.wayline.store.http.ResponseHead;
+import dev.wayline.store.s3.S3ObjectStore;
 import dev.wayline.transport.FutureStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,7 +137,7 @@ public final class StoreProbe {
     boolean isQuorumHidden = false;
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      OptionalInt quorum = S3Queries.fetchMinioWriteQuorum(store, name).join();
+      OptionalInt quorum = StoreQueries.fetchMinioWriteQuorum(store, name).join();
       if (quorum.equals(OptionalInt.of(S3ObjectStore.UNKNOWN_QUORUM))) {
         // A proxy's refusal can be transient, such as HTTP 429.
         isQuorumHidden = true;
@@ -162,7 +165,7 @@ public final class StoreProbe {
   private ProbeResult addRisks(int endpointIndex, Safe trialResult) {
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      Optional<ResponseHead> headers = S3Queries.fetchWriteHeaders(store, name).join();
+      Optional<ResponseHead> headers = StoreQueries.fetchSettingHeaders(store, name).join();
       if (headers.isPresent()) {
         return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(headers.get()));
       }
@@ -174,7 +177,7 @@ public final class StoreProbe {
   private void selectChecksums(int endpointIndex) {
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      if (S3Queries.selectChecksums(store, name).join()) {
+      if (StoreQueries.selectChecksums(store, name).join()) {
         return;
       }
     }

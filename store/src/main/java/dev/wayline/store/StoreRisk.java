@@ -1,5 +1,6 @@
 package dev.wayline.store;
 
+import dev.wayline.store.http.ResponseHead;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;

@@ -1,8 +1,9 @@
 /**
- * The S3 adapter, the start-up probe and {@code wayline doctor}.
+ * Opens the store that a URL names. Also has the start-up probe and {@code wayline doctor}, which
+ * work on any store.
  *
- * <p>A request goes from {@code S3ObjectStore} (S3 semantics) through {@code ConnectionPool} to a
- * {@code Connection} (HTTP/1.1), all on the caller's event loop.
+ * <p>Each service has an adapter in a subpackage, on the client in {@code http}. No subpackage uses
+ * this one.
  */
 @NullMarked
 package dev.wayline.store;

@@ -9,6 +9,8 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.store.http.ClientLimits;
+import dev.wayline.store.http.ConnectionPool;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;

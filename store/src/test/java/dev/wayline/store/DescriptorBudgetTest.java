@@ -66,7 +66,7 @@ final class DescriptorBudgetTest {
 
   private TestClient createClient(String url) {
     return new TestClient(
-        new S3StoreFactory(
+        new StoreFactory(
             StoreConfig.parse("s3://bucket", List.of(url), "us-east-1"),
             TestClient.createStaticCredentials(),
             SslContextBuilder.forClient(),

@@ -2,6 +2,7 @@ package dev.wayline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.store.http.Endpoint;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -24,6 +24,9 @@ import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.store.http.HttpResponse;
+import dev.wayline.store.http.ResponseHead;
+import dev.wayline.store.s3.S3Xml;
 import dev.wayline.transport.FutureStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -171,7 +174,7 @@ final class ResponseMappingTest {
     var body = ByteString.copyFromUtf8(response.formatted("prefix/a/1"));
     assertThat(
             S3Xml.decodeDeleteResponse(
-                new S3Response(ResponseHead.EMPTY, body), "prefix/", List.of("a/1", "a/2")))
+                new HttpResponse(ResponseHead.EMPTY, body), "prefix/", List.of("a/1", "a/2")))
         .isEqualTo(
             new PartlyDeleted(
                 List.of("a/1"),

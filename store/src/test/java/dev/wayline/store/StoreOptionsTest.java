@@ -3,6 +3,9 @@ package dev.wayline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wayline.store.http.Endpoint;
+import dev.wayline.store.s3.Addressing;
+import dev.wayline.store.s3.Encryption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -43,7 +46,8 @@ final class StoreOptionsTest {
   })
   void addressesAmazonS3(String bucket, String region, String expectedHost, String expectedPath) {
     Endpoint endpoint =
-        Endpoint.listEndpoints(parseOptions("--store=s3://" + bucket, "--store-region=" + region))
+        parseOptions("--store=s3://" + bucket, "--store-region=" + region)
+            .listEndpoints()
             .getFirst();
 
     assertThat(endpoint.usesTls()).isTrue();
@@ -63,8 +67,7 @@ final class StoreOptionsTest {
     System.setProperty("aws.useFipsEndpoint", usesFips);
     System.setProperty("aws.useDualstackEndpoint", usesDualStack);
     try {
-      assertThat(
-              Endpoint.listEndpoints(parseOptions("--store=s3://data", "--store-region=us-east-1")))
+      assertThat(parseOptions("--store=s3://data", "--store-region=us-east-1").listEndpoints())
           .containsExactly(new Endpoint(true, expectedHost, 443, expectedHost, ""));
     } finally {
       System.clearProperty("aws.useFipsEndpoint");
@@ -78,7 +81,7 @@ final class StoreOptionsTest {
         parseOptions(
             "--store=s3://data", "--store-endpoint=http://a.invalid:9000", "--store-virtual-host");
 
-    assertThat(Endpoint.listEndpoints(config))
+    assertThat(config.listEndpoints())
         .containsExactly(new Endpoint(false, "data.a.invalid", 9000, "data.a.invalid:9000", ""));
   }
 
@@ -88,7 +91,7 @@ final class StoreOptionsTest {
         parseOptions(
             "--store=s3://data", "--store-endpoint=https://a.invalid:443/, http://[::1]:9000");
 
-    assertThat(Endpoint.listEndpoints(config))
+    assertThat(config.listEndpoints())
         .containsExactly(
             new Endpoint(true, "a.invalid", 443, "a.invalid", "/data"),
             new Endpoint(false, "::1", 9000, "[::1]:9000", "/data"));

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.store.http.ClientLimits;
+import dev.wayline.store.http.CredentialsCache;
 import dev.wayline.transport.FutureStore;
 import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoop;
@@ -19,7 +21,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /** The adapter on an event loop of its own. */
-final class TestClient implements AutoCloseable {
+public final class TestClient implements AutoCloseable {
   /** The build puts the same credentials in the tests' environment. */
   static final AwsCredentials CREDENTIALS =
       AwsBasicCredentials.create("wayline-test", "wayline-test-secret");
@@ -29,7 +31,7 @@ final class TestClient implements AutoCloseable {
       new ClientLimits(Duration.ofMinutes(2), Duration.ofMinutes(2), 32);
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "test-client");
-  final S3StoreFactory factory;
+  final StoreFactory factory;
   final EventLoop loop = group.next();
   final ObjectStore loopStore;
   final FutureStore store;
@@ -40,25 +42,25 @@ final class TestClient implements AutoCloseable {
 
   TestClient(ClientLimits limits, String storeUrl, String... endpointUrls) {
     this(
-        new S3StoreFactory(
+        new StoreFactory(
             StoreConfig.parse(storeUrl, List.of(endpointUrls), "us-east-1"),
             createStaticCredentials(),
             SslContextBuilder.forClient(),
             limits));
   }
 
-  TestClient(S3StoreFactory factory) {
+  TestClient(StoreFactory factory) {
     this.factory = factory;
     loopStore = factory.createStore(loop);
     store = new FutureStore(loopStore, loop);
   }
 
-  static CredentialsCache createStaticCredentials() {
-    return new CredentialsCache(() -> CREDENTIALS, Duration.ofHours(1));
+  static CredentialsCache<AwsCredentials> createStaticCredentials() {
+    return new CredentialsCache<>(() -> CREDENTIALS, Duration.ofHours(1));
   }
 
   /** Returns seeded random bytes, as a rope with leaves of uneven sizes. */
-  static ByteString createRope(int size) {
+  public static ByteString createRope(int size) {
     SplittableRandom random = new SplittableRandom(size);
     List<ByteString> leaves = new ArrayList<>();
     for (int remaining = size; remaining > 0; remaining -= leaves.getLast().size()) {

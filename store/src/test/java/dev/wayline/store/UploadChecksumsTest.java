@@ -36,7 +36,7 @@ final class UploadChecksumsTest {
                             ? MockServer.formatError(damagedStatus, damagedCode)
                             : MockServer.formatResponse(intactStatus, "", "ETag: 1")));
         TestClient client = new TestClient("s3://bucket", server.getUrl())) {
-      assertThat(S3Queries.selectChecksums(client.store, "a/probe").join())
+      assertThat(StoreQueries.selectChecksums(client.store, "a/probe").join())
           .isEqualTo(expectsConclusion);
 
       client.store.put("a/key", ByteString.copyFromUtf8("1"), new Unconditional()).join();

@@ -1,6 +1,6 @@
 package dev.wayline.server.metrics;
 
-import dev.wayline.store.RequestObserver;
+import dev.wayline.store.http.RequestObserver;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

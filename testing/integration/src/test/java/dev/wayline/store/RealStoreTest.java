@@ -23,6 +23,7 @@ import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.store.http.CredentialsCache;
 import dev.wayline.transport.FutureStore;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.PrintWriter;
@@ -107,7 +108,8 @@ final class RealStoreTest {
   @Test
   void onlySeaweedFsIsKnownNotToSync() {
     assertThat(
-            StoreRisk.findRisks(S3Queries.fetchWriteHeaders(store, "a/key").join().orElseThrow()))
+            StoreRisk.findRisks(
+                StoreQueries.fetchSettingHeaders(store, "a/key").join().orElseThrow()))
         .isEqualTo(kind == StoreProcess.Kind.MINIO ? Set.of() : Set.of(StoreRisk.UNSYNCED));
   }
 
@@ -160,7 +162,7 @@ final class RealStoreTest {
   void onlySeaweedFsNeedsAnMd5AfterTheProbe() throws Exception {
     try (DamagingProxy proxy = new DamagingProxy(process.getEndpointUrl());
         TestClient proxied = new TestClient(storeUrl, proxy.getUrl())) {
-      assertThat(S3Queries.selectChecksums(proxied.store, "a/probe").join()).isTrue();
+      assertThat(StoreQueries.selectChecksums(proxied.store, "a/probe").join()).isTrue();
 
       assertThat(proxy.sendDamagedUpload(proxied.store, "a/key").contains("content-md5"))
           .isEqualTo(kind == StoreProcess.Kind.SEAWEEDFS_4_18);
@@ -224,10 +226,10 @@ final class RealStoreTest {
 
   @Test
   void wrongSecretKeyIsADefiniteFailure() {
-    S3StoreFactory factory =
-        new S3StoreFactory(
+    StoreFactory factory =
+        new StoreFactory(
             StoreConfig.parse(storeUrl, List.of(process.getEndpointUrl()), "us-east-1"),
-            new CredentialsCache(
+            new CredentialsCache<>(
                 () -> AwsBasicCredentials.create("wayline-test", "wrong"), Duration.ofHours(1)),
             SslContextBuilder.forClient(),
             TestClient.LONG_TIMEOUTS);

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.protobuf.ByteString;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.Ports;
+import dev.wayline.store.http.Endpoint;
+import dev.wayline.store.http.HttpRequest;
+import dev.wayline.store.s3.S3Signer;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -174,10 +177,11 @@ public final class StoreProcess implements AutoCloseable {
 
   private boolean tryWrite(String key, String body) {
     Endpoint endpoint = new Endpoint(false, "127.0.0.1", port, "127.0.0.1:" + port, "/" + BUCKET);
-    S3Request request = new S3Request("PUT", key, "", List.of(), ByteString.copyFromUtf8(body), 0);
+    HttpRequest request =
+        new HttpRequest("PUT", key, "", List.of(), ByteString.copyFromUtf8(body), 0);
     byte[] head =
-        new RequestSigner(endpoint, "us-east-1", InstantSource.system())
-            .buildSignedHead(request, CREDENTIALS);
+        new S3Signer(endpoint, "us-east-1", () -> CREDENTIALS, InstantSource.system())
+            .buildSignedHead(request);
     try (Socket socket = new Socket(endpoint.host(), port)) {
       socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
       socket.getOutputStream().write(head);
