@@ -6,7 +6,7 @@ from wayline_audit.checks import CHECKS
 from wayline_audit.checks.model import Model
 from wayline_audit.history import group_calls
 
-from . import core_scenarios, key_scenarios, pipeline_scenarios  # noqa: F401
+from . import control_scenarios, core_scenarios, key_scenarios, pipeline_scenarios  # noqa: F401
 from .forged_history import SCENARIOS, ForgedHistory
 
 

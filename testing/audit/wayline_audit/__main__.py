@@ -12,6 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 from .checks import check_directory
+from .client import Credentials
 from .cluster import Cluster, MinioCluster
 from .counters import sum_counters
 from .faults import FAULT_PLANS, MILD_STORE_FAULTS, inject_faults, restore_backup
@@ -26,15 +27,20 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
     plan = FAULT_PLANS[options.faults]
     cluster_type = MinioCluster if options.minio else Cluster
     with closing(
-        cluster_type(options.launcher, options.layout, directory, options.libfaketime)
+        cluster_type(
+            options.launcher, options.layout, directory, options.libfaketime, options.store_count
+        )
     ) as cluster:
         if isinstance(cluster, MinioCluster):
             cluster.use_executable(options.minio)
             plan = plan.exclude_simulator_faults()
         else:
-            cluster.store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
+            for store in cluster.stores:
+                store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
         tls_ca = cluster.enable_tls() if options.tls else None
-        cluster.start_store(MILD_STORE_FAULTS)
+        bearer_token = cluster.enable_authentication() if options.authenticate else None
+        for store in cluster.stores:
+            cluster.start_store(store, MILD_STORE_FAULTS)
         cluster.initialize_bucket()
         cluster.start_servers()
         # In its own process, the load does not share an interpreter lock with the proxies.
@@ -44,9 +50,18 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
             f"--seconds={options.seconds}",
             *([] if options.libfaketime else ["--delays"]),
             *([f"--tls-ca={tls_ca}"] if tls_ca else []),
+            *([f"--bearer-token={bearer_token}"] if bearer_token else []),
+            *(["--controls"] if options.controls else []),
         ]
         stop = threading.Event()
-        with subprocess.Popen(load_command) as load, ThreadPoolExecutor() as executor:
+        with (
+            subprocess.Popen(load_command, stdout=subprocess.PIPE, text=True) as load,
+            ThreadPoolExecutor() as executor,
+        ):
+            # Faults can delay the load's set-up until they have all ended, so they start after it.
+            if not load.stdout or not (first_line := load.stdout.readline()):
+                raise RuntimeError(f"the load exited with status {load.wait()} in its set-up")
+            print(first_line, end="", flush=True)
             first_seed = options.seed * plan.concurrent_count
             log_path = directory / "faults.jsonl"
             injectors = [
@@ -55,7 +70,8 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
             ]
             load_ended = threading.Event()
             addresses = [server.address for server in cluster.servers]
-            counters = executor.submit(sum_counters, addresses, tls_ca, load_ended)
+            credentials = Credentials(tls_ca, bearer_token)
+            counters = executor.submit(sum_counters, addresses, credentials, load_ended)
             try:
                 end = time.monotonic() + options.seconds
                 if options.restore:
@@ -90,6 +106,9 @@ def parse_options() -> argparse.Namespace:
     for command in (local, load):
         command.add_argument("--seconds", type=float, default=120, help="default: 120")
         command.add_argument("--output", type=Path, help="default: a new temporary directory")
+        command.add_argument(
+            "--controls", action="store_true", help="adds limits, pauses, cancels and schedules"
+        )
     local.add_argument("--layout", choices=["objects", "packed"], default="objects")
     local.add_argument("--tags", choices=["md5", "opaque"], default="md5", help="the store's tags")
     local.add_argument("--profile", default="s3-express", help="the store's latency profile")
@@ -114,6 +133,11 @@ def parse_options() -> argparse.Namespace:
         "--minio", type=parse_existing_file, help="this MinIO executable is the store"
     )
     local.add_argument("--tls", action="store_true", help="servers use TLS; needs openssl")
+    local.add_argument("--authenticate", action="store_true", help="servers need a bearer token")
+    local.add_argument(
+        "--store-count", type=int, choices=range(1, 5), default=1, help="the store's endpoints"
+    )
+    load.add_argument("--bearer-token", help="needs admin rights on every name")
     load.add_argument("--tls-ca", type=parse_existing_file, help="connects with TLS")
     load.add_argument("--endpoints", required=True, metavar="HOST:PORT,...")
     load.add_argument(
@@ -124,6 +148,8 @@ def parse_options() -> argparse.Namespace:
     if options.command == "local":
         if options.minio and not FAULT_PLANS[options.faults].exclude_simulator_faults().faults:
             parser.error(f"--faults {options.faults} needs the simulator, and excludes --minio")
+        if options.minio and options.store_count > 1:
+            parser.error("--store-count above 1 needs the simulator, and excludes --minio")
         if options.tls and options.libfaketime:
             parser.error('--tls needs --libfaketime "": wrong clocks invalidate the certificate')
     return options
@@ -138,10 +164,14 @@ def main() -> int:
     if (directory / "history.jsonl").exists():
         sys.exit(f"--output {directory} already has a history.jsonl")
     if options.command == "load":
-        print(f"Recording into {directory}", flush=True)
         endpoints = options.endpoints.split(",")
         run_load(
-            endpoints, options.seconds, directory / "history.jsonl", options.delays, options.tls_ca
+            endpoints,
+            options.seconds,
+            directory / "history.jsonl",
+            options.delays,
+            options.controls,
+            Credentials(options.tls_ca, options.bearer_token),
         )
         return 0
     run_local_cluster(options, directory)

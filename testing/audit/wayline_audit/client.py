@@ -25,6 +25,13 @@ ROUTES = {
     },
     "delete_messages": ("POST", "queues/{}/delete-messages"),
     "list_messages": ("GET", "queues/{}/messages"),
+    # These tasks have no sender in the history, so the checks of messages must not see them.
+    "list_scheduled_tasks": ("GET", "queues/{}/messages"),
+    "put_schedule": ("PUT", "schedules"),
+    "delete_schedule": ("DELETE", "schedules"),
+    "put_limit": ("PUT", "limits"),
+    "pause_queue": ("POST", "queues/{}/pause"),
+    "resume_queue": ("POST", "queues/{}/resume"),
     "create_group": ("PUT", "groups/{}"),
     "get_group": ("GET", "groups/{}"),
     "close_group": ("POST", "groups/{}/close"),
@@ -55,13 +62,19 @@ class Request:
     fields: Json
 
 
-def create_connection(
-    endpoint: str, tls_ca: Path | None, timeout: float
-) -> http.client.HTTPConnection:
-    if tls_ca is None:
-        return http.client.HTTPConnection(endpoint, timeout=timeout)
-    context = ssl.create_default_context(cafile=tls_ca)
-    return http.client.HTTPSConnection(endpoint, timeout=timeout, context=context)
+@dataclass(frozen=True)
+class Credentials:
+    tls_ca: Path | None
+    bearer_token: str | None
+
+    def create_connection(self, endpoint: str, timeout: float) -> http.client.HTTPConnection:
+        if self.tls_ca is None:
+            return http.client.HTTPConnection(endpoint, timeout=timeout)
+        context = ssl.create_default_context(cafile=self.tls_ca)
+        return http.client.HTTPSConnection(endpoint, timeout=timeout, context=context)
+
+    def get_headers(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.bearer_token}"} if self.bearer_token else {}
 
 
 def summarize_bytes(value: bytes) -> Json:
@@ -72,7 +85,7 @@ def summarize_bytes(value: bytes) -> Json:
 def encode_request(request: Request) -> tuple[str, str, bytes | None]:
     method, path = ROUTES[request.operation]
     parameters = dict(request.fields)
-    name = parameters.pop("group" if path.startswith("groups") else "queue", "")
+    name = parameters.pop("group" if path.startswith("groups") else "queue") if "{}" in path else ""
     url = "/v1/" + path.format(quote(name, safe=""))
     if method in ("GET", "DELETE") or path == "state":
         data = parameters.pop("data", None)
@@ -115,8 +128,10 @@ def decode_response(operation: str, response: http.client.HTTPResponse) -> tuple
 class Client:
     """Thread-safe. Each attempt goes to a random endpoint."""
 
-    def __init__(self, endpoints: list[str], history_file: TextIO, tls_ca: Path | None) -> None:
-        self._tls_ca = tls_ca
+    def __init__(
+        self, endpoints: list[str], history_file: TextIO, credentials: Credentials
+    ) -> None:
+        self._credentials = credentials
         self.endpoints = endpoints
         self._history_file = history_file
         self._call_ids = itertools.count()
@@ -218,14 +233,14 @@ class Client:
         connection_key = (threading.get_ident(), endpoint)
         connection = self._connections.pop(connection_key, None)
         if connection is None or connection.sock is None:
-            connection = create_connection(endpoint, self._tls_ca, ATTEMPT_TIMEOUT_SECONDS)
+            connection = self._credentials.create_connection(endpoint, ATTEMPT_TIMEOUT_SECONDS)
             try:
                 connection.connect()
             except OSError as error:
                 return 0, "NOT_CONNECTED", {"message": repr(error)}
         try:
             connection.sock.settimeout(timeout)
-            connection.request(*encode_request(request))
+            connection.request(*encode_request(request), self._credentials.get_headers())
             response = connection.getresponse()
             code, message = decode_response(request.operation, response)
         except (OSError, http.client.HTTPException) as error:

@@ -5,10 +5,12 @@ import http.client
 import json
 import os
 import random
+import secrets
 import socket
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from .history import Json
@@ -84,16 +86,22 @@ class Process:
         raise TimeoutError(f"{self.address} is not listening; see {self.log_path}")
 
 
+def format_endpoint_flag(endpoints: Sequence[Process | Proxy]) -> str:
+    return "--store-endpoint=" + ",".join(f"http://{each.address}" for each in endpoints)
+
+
 class Server(Process):
-    def __init__(self, launcher: Path, log_path: Path, store: Process, libfaketime: str) -> None:
+    def __init__(
+        self, launcher: Path, log_path: Path, stores: list[Process], libfaketime: str
+    ) -> None:
         super().__init__(launcher, "server", log_path)
         self.peer_proxy = Proxy(self.port)
-        self.store_proxy = Proxy(store.port)
+        self.store_proxies = [Proxy(store.port) for store in stores]
         self._clock_path = log_path.with_suffix(".clock")
         self.set_clock_offset(0)
         self.command += [
             STORE_FLAG,
-            f"--store-endpoint=http://{self.store_proxy.address}",
+            format_endpoint_flag(self.store_proxies),
             f"--advertise={self.peer_proxy.address}",
             "--cleanup-interval-ms=3000",
         ]
@@ -115,11 +123,19 @@ class Server(Process):
 
 
 class Cluster:
-    def __init__(self, launcher: Path, layout: str, directory: Path, libfaketime: str) -> None:
-        self.store = Process(launcher, "store-simulator", directory / "store.log")
-        self.store.command.append(f"--data-dir={directory / 'store'}")
+    def __init__(
+        self, launcher: Path, layout: str, directory: Path, libfaketime: str, store_count: int
+    ) -> None:
+        self.stores = [
+            Process(launcher, "store-simulator", directory / f"store-{index}.log")
+            for index in range(store_count)
+        ]
+        for store in self.stores:
+            store.command.append(f"--data-dir={store.log_path.with_suffix('')}")
+        # Held by the fault that kills an endpoint or changes the store's faults.
+        self.store_lock = threading.Lock()
         self.servers = [
-            Server(launcher, directory / f"server-{index}.log", self.store, libfaketime)
+            Server(launcher, directory / f"server-{index}.log", self.stores, libfaketime)
             for index in range(SERVER_COUNT)
         ]
         self._launcher = launcher
@@ -127,7 +143,7 @@ class Cluster:
         self._directory = directory
         # One server evicts constantly, so that it reads from the stale store more often.
         self.servers[0].command.append("--cache-bytes=1048576")
-        self.processes = [*self.servers, self.store]
+        self.processes = [*self.servers, *self.stores]
 
     def enable_tls(self) -> Path:
         """Gives all servers one self-signed certificate, and returns its path."""
@@ -142,18 +158,29 @@ class Cluster:
             server.command.append(f"--tls-ca={certificate}")
         return certificate
 
-    def start_store(self, faults: Json) -> None:
-        self.store.start_process(
-            f"--faults={json.dumps(faults)}", f"--seed={random.getrandbits(31)}"
-        )
-        self.store.wait_until_listening()
+    def enable_authentication(self) -> str:
+        """Gives all servers a peer secret and one admin token, and returns the token."""
+        token = secrets.token_hex(16)
+        entry = {"name": "audit", "token": token, "rights": "admin"}
+        prefixes = {"key_prefixes": [""], "queue_prefixes": [""]}
+        token_path, secret_path = self._directory / "tokens.json", self._directory / "peer-secret"
+        token_path.write_text(json.dumps({"tokens": [entry | prefixes]}))
+        secret_path.write_text(secrets.token_hex(16))
+        for server in self.servers:
+            server.command += [f"--token-file={token_path}", f"--peer-secret-file={secret_path}"]
+        return token
+
+    def start_store(self, store: Process, faults: Json) -> None:
+        store.start_process(f"--faults={json.dumps(faults)}", f"--seed={random.getrandbits(31)}")
+        store.wait_until_listening()
 
     def set_store_faults(self, faults: Json) -> None:
-        with contextlib.closing(http.client.HTTPConnection(self.store.address)) as connection:
-            connection.request("POST", "/_control/set_faults", json.dumps(faults))
-            response = connection.getresponse()
-            if response.status != 200:
-                raise RuntimeError(f"set_faults({faults}) failed: {response.read()!r}")
+        for store in self.stores:
+            with contextlib.closing(http.client.HTTPConnection(store.address)) as connection:
+                connection.request("POST", "/_control/set_faults", json.dumps(faults))
+                response = connection.getresponse()
+                if response.status != 200:
+                    raise RuntimeError(f"set_faults({faults}) failed: {response.read()!r}")
 
     def initialize_bucket(self) -> None:
         self._run_command("init", f"--layout={self._layout}", "--shards=4", STORE_FLAG)
@@ -166,8 +193,10 @@ class Cluster:
             server.command[server.command.index(STORE_FLAG)] = RESTORED_STORE_FLAG
 
     def _run_command(self, *arguments: str) -> None:
-        command = [str(self._launcher), *arguments, f"--store-endpoint=http://{self.store.address}"]
-        subprocess.run(command, env=self.store.environment, stdout=subprocess.DEVNULL, check=True)
+        command = [str(self._launcher), *arguments, format_endpoint_flag(self.stores)]
+        subprocess.run(
+            command, env=self.stores[0].environment, stdout=subprocess.DEVNULL, check=True
+        )
 
     def start_servers(self) -> None:
         for server in self.servers:
@@ -187,16 +216,17 @@ class MinioCluster(Cluster):
     """MinIO has no fault injection of its own, so it is only killed and disconnected."""
 
     def use_executable(self, executable: Path) -> None:
+        [store] = self.stores
         data_directory = self._directory / "store"
         # With one drive, a directory is a bucket.
         (data_directory / "wayline").mkdir(parents=True)
-        self.store.command = [str(executable), "server", f"--address={self.store.address}"]
-        self.store.command += [f"--certs-dir={self._directory / 'certs'}", str(data_directory)]
-        self.store.environment |= MINIO_ENVIRONMENT
+        store.command = [str(executable), "server", f"--address={store.address}"]
+        store.command += [f"--certs-dir={self._directory / 'certs'}", str(data_directory)]
+        store.environment |= MINIO_ENVIRONMENT
 
-    def start_store(self, faults: Json) -> None:
-        self.store.start_process()
-        self.store.wait_until_listening()
+    def start_store(self, store: Process, faults: Json) -> None:
+        store.start_process()
+        store.wait_until_listening()
 
     def set_store_faults(self, faults: Json) -> None:
         pass

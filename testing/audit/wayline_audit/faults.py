@@ -123,10 +123,19 @@ def partition_peers(cluster: Cluster, random: Random) -> Iterator[str]:
         yield description
 
 
+def choose_store_index(cluster: Cluster, random: Random) -> int:
+    """With one endpoint it draws no number, so that a seed keeps its sequence of faults."""
+    return random.randrange(len(cluster.stores)) if len(cluster.stores) > 1 else 0
+
+
 @contextmanager
 def partition_store(cluster: Cluster, random: Random) -> Iterator[str]:
     servers = random.sample(cluster.servers, random.choice([1, 1, 2, 3]))
-    proxies_by_address = {server.address: server.store_proxy for server in servers}
+    proxies_by_address = {
+        f"{server.address} to endpoint {index}": server.store_proxies[index]
+        for server in servers
+        for index in [choose_store_index(cluster, random)]
+    }
     with partition_links(proxies_by_address, random) as description:
         yield description
 
@@ -134,16 +143,17 @@ def partition_store(cluster: Cluster, random: Random) -> Iterator[str]:
 @contextmanager
 def kill_store(cluster: Cluster, random: Random) -> Iterator[str]:
     next_faults = random.choice(SEVERE_STORE_FAULTS)
-    with cluster.store.lock:
-        cluster.store.get_child()
-        cluster.store.kill_process()
-        yield f"restarts with {next_faults}"
-        cluster.start_store(MILD_STORE_FAULTS | next_faults)
+    store = cluster.stores[choose_store_index(cluster, random)]
+    with cluster.store_lock:
+        store.get_child()
+        store.kill_process()
+        yield f"{store.address} restarts with {next_faults}"
+        cluster.start_store(store, MILD_STORE_FAULTS | next_faults)
 
 
 @contextmanager
 def apply_store_faults(cluster: Cluster, faults: Json) -> Iterator[str]:
-    with cluster.store.lock:
+    with cluster.store_lock:
         cluster.set_store_faults(MILD_STORE_FAULTS | faults)
         yield str(faults)
         cluster.set_store_faults(MILD_STORE_FAULTS)
@@ -162,7 +172,7 @@ def interrupt_store(cluster: Cluster, _: Random) -> Iterator[str]:
 
 
 def restore_backup(cluster: Cluster) -> None:
-    with restart_servers(cluster.servers, signal.SIGKILL), cluster.store.lock:
+    with restart_servers(cluster.servers, signal.SIGKILL), cluster.store_lock:
         cluster.set_store_faults(MILD_STORE_FAULTS)
         cluster.replace_bucket_with_backup()
 
@@ -222,13 +232,15 @@ def inject_faults(
                 start = time.monotonic()
                 stop.wait(random.choice(plan.durations_seconds))
                 end = time.monotonic()
+            is_store_outage = fault is kill_store and len(cluster.stores) == 1
             entry = {
                 "fault": fault.__name__,
                 "description": description,
                 "start": start,
                 "end": end,
-                "is_store_outage": fault is kill_store,
-                "stops_commits": fault in (kill_store, kill_all_servers, freeze_all_servers)
+                "is_store_outage": is_store_outage,
+                "stops_commits": is_store_outage
+                or fault in (kill_all_servers, freeze_all_servers)
                 or description == str(STORE_OUTAGE),
             }
             with log_path.open("a") as log:

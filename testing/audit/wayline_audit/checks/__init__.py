@@ -6,7 +6,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from ..history import Attempt, group_by, group_calls, read_json_lines
-from . import groups, keys, leases, messages, outcomes, queues, scheduling, state, tasks
+from . import controls, groups, keys, leases, messages, outcomes, queues, scheduling, state, tasks
 from .model import Model
 
 CHECKS = (
@@ -52,6 +52,11 @@ CHECKS = (
     scheduling.check_key_order,
     scheduling.check_in_flight_limit,
     scheduling.check_priorities,
+    controls.check_shared_concurrency,
+    controls.check_shared_rate,
+    controls.check_pauses,
+    controls.check_cancel_notices,
+    controls.check_schedules,
     messages.check_attributes,
     messages.check_message_listings,
     messages.check_listed_messages,

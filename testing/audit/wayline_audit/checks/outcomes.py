@@ -37,6 +37,7 @@ RECOMPUTED_FIELDS = (
     *COUNT_FIELDS,
     "reason",
 )
+MESSAGE_LISTINGS = ("list_messages", "list_scheduled_tasks")
 REQUIRED_OPERATIONS = ("acquire", "put_state", "get_state", "enqueue", "ack", "complete")
 
 
@@ -53,7 +54,7 @@ def get_receipts(attempt: Attempt) -> set[str]:
 
 
 def check_replays(model: Model) -> Iterator[Violation]:
-    for call in (call for call in model.calls if call.operation != "list_messages"):
+    for call in (call for call in model.calls if call.operation not in MESSAGE_LISTINGS):
         for attempt in call.attempts:
             if attempt.is_settled and (
                 get_stable_result(attempt) != get_stable_result(call.result)
@@ -108,9 +109,9 @@ def check_error_replies(model: Model) -> Iterator[Violation]:
 
 
 def check_store_outages(model: Model) -> Iterator[Violation]:
-    """Every result takes a store write."""
+    """Every result but the cluster time takes a store write."""
     outages = [fault for fault in model.faults if fault["is_store_outage"]]
-    for call in model.calls:
+    for call in (call for call in model.calls if call.operation != "get_time"):
         for attempt in call.attempts:
             if attempt.is_settled:
                 for outage in outages:

@@ -205,8 +205,12 @@ def may_have_delivered(dequeue: Call) -> bool:
 
 
 def check_empty_dequeues(model: Model) -> Iterator[Violation]:
-    """`has_withheld_messages` excuses only a task, or a message under `max_in_flight`."""
-    limited_queues = model.get_queue_settings("max_in_flight")
+    """`has_withheld_messages` excuses only a task, or a message under a limit or a pause."""
+    limited_queues = {
+        *model.get_queue_settings("max_in_flight"),
+        *model.get_queue_settings("limits"),
+        *(call.request["queue"] for call in model.get_calls("pause_queue")),
+    }
     dequeues = group_by(
         (call for call in model.calls if call.operation == "dequeue" or "next" in call.request),
         lambda call: call.request["queue"],

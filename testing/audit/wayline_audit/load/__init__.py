@@ -7,8 +7,8 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from ..client import Client
-from . import backlogs, keys, leases, pipelines, queues
+from ..client import Client, Credentials
+from . import backlogs, controls, keys, leases, pipelines, queues
 from .context import Context
 
 Worker = Callable[[Context], None]
@@ -28,6 +28,11 @@ PRODUCER_THREAD_COUNTS: dict[Worker, int] = {
     keys.use_expiring_key: 3,
     lambda context: context.client.send_due_replay(): 10,
 }
+CONTROL_THREAD_COUNTS: dict[Worker, int] = {
+    controls.run_limited_queues: 3,
+    controls.cancel_running_task: 2,
+    controls.run_schedule: 4,
+}
 CONSUMER_THREAD_COUNTS: dict[Worker, int] = {
     queues.consume_messages: 8,
     queues.consume_tasks: 16,
@@ -41,11 +46,12 @@ def run_load(
     duration_seconds: float,
     history_path: Path,
     uses_delays: bool,
-    tls_ca: Path | None,
+    uses_controls: bool,
+    credentials: Credentials,
 ) -> None:
     """Faults must end within `duration_seconds`, so that the queues can drain afterwards."""
     with history_path.open("x") as history_file, ThreadPoolExecutor(100) as executor:
-        context = Context(Client(endpoints, history_file, tls_ca), uses_delays)
+        context = Context(Client(endpoints, history_file, credentials), uses_delays)
         drained = threading.Event()
 
         def repeat_worker(worker: Worker, stop: threading.Event) -> None:
@@ -61,8 +67,11 @@ def run_load(
             if reply.code != "OK":
                 raise RuntimeError(f"configure_queue failed on {endpoints}: {reply.response}")
         keys.put_policies(context)
+        print(f"Recording into {history_path.parent}", flush=True)
         try:
             producers = start_workers(PRODUCER_THREAD_COUNTS, context.draining)
+            if uses_controls:
+                producers += start_workers(CONTROL_THREAD_COUNTS, context.draining)
             consumers = start_workers(CONSUMER_THREAD_COUNTS, drained)
             time.sleep(duration_seconds)
             context.draining.set()
