@@ -1,7 +1,8 @@
 """Explores every interleaving of one move of a key between two shards, and of each without a rule.
 
-The source has up to two owners at a time. Each loads any version that the source ever had, and a
-commit succeeds only on the newest. A page that was sent can arrive at any later time, repeatedly.
+The source has up to two owners at a time, and a commit succeeds only on the newest version.
+An owner that loads and then waits stands for one that loads an old version.
+A page that was sent can arrive at any later time, repeatedly.
 The destination's commits are atomic steps, because it answers a page only after its own CAS.
 
 The key's row is a number that each write changes, or 0 after a removal. It stands for the paged
@@ -14,18 +15,20 @@ from collections.abc import Iterator
 from enum import Enum, auto
 from typing import NamedTuple
 
-IDLE, CLOSING, FROZEN, CLEANING = "idle", "closing", "frozen", "cleaning"
+IDLE, COPYING, CLOSING, FROZEN, CLEANING = "idle", "copying", "closing", "frozen", "cleaning"
 STAGING, OPEN = "staging", "open"
+SERVING_PHASES = (IDLE, COPYING, CLOSING)
 MAX_WRITE_COUNT = 1
 MAX_LOAD_COUNT = 3
-DESTINATION_ROW = -1
 MAX_OWNER_COUNT = 2
+DESTINATION_ROW = -1
 MAX_ATTEMPT = 2
 MAX_PAGE_COUNT = 2
 
 
 class Rule(Enum):
-    COMMIT_AN_ATTEMPT_BEFORE_ITS_PAGES = auto()
+    COMMIT_BEFORE_EACH_PAGE = auto()
+    LIST_A_ROW_UNTIL_ITS_PAGE_IS_CONFIRMED = auto()
     IGNORE_LATE_PAGES = auto()
     REMOVE_THE_ROWS_OF_AN_EARLIER_ATTEMPT = auto()
     LIST_CHANGED_ROWS_IN_EACH_COMMIT = auto()
@@ -38,36 +41,38 @@ class Version(NamedTuple):
     phase: str = IDLE
     row: int = 1
     attempt: int = 0
-    page_count: int = 0
+    page_number: int = 0
+    sent_page_number: int = 0
     is_listed: bool = False
-
-
-class Owner(NamedTuple):
-    """A loaded source. `is_pending` is None until it starts an attempt."""
-
-    base_index: int
-    content: Version
-    is_pending: bool | None = None
-    page_count: int = 0
-    is_waiting: bool = False
 
 
 class Page(NamedTuple):
     attempt: int
     number: int
+    previous_number: int
     row: int | None
     is_last: bool
+
+
+class Owner(NamedTuple):
+    """A loaded source. A row is pending if it is listed and is not in `open_page`."""
+
+    base: Version
+    content: Version
+    is_pending: bool
+    open_page: Page | None = None
+    is_current: bool = True
 
 
 class Destination(NamedTuple):
     phase: str = IDLE
     row: int = 0
     attempt: int = 0
-    page_count: int = 0
+    page_number: int = 0
 
 
 class State(NamedTuple):
-    versions: tuple[Version, ...] = (Version(),)
+    version: Version = Version()
     owners: frozenset[Owner] = frozenset()
     pages: frozenset[Page] = frozenset()
     destination: Destination = Destination()
@@ -88,7 +93,7 @@ class Model(NamedTuple):
             state = frontier.popleft()
             if violation := check_invariants(state):
                 return violation, len(visited)
-            has_finished |= state.versions[-1].phase == CLEANING
+            has_finished |= state.version.phase == CLEANING
             for successor in self._list_successors(state):
                 if successor not in visited:
                     visited.add(successor)
@@ -97,11 +102,10 @@ class Model(NamedTuple):
 
     def _list_successors(self, state: State) -> Iterator[State]:
         if state.load_count < MAX_LOAD_COUNT and len(state.owners) < MAX_OWNER_COUNT:
-            for index, version in enumerate(state.versions):
-                content = version._replace(phase=FROZEN) if version.phase == CLOSING else version
-                yield state._replace(
-                    owners=state.owners | {Owner(index, content)}, load_count=state.load_count + 1
-                )
+            version = state.version
+            content = version._replace(phase=FROZEN) if version.phase == CLOSING else version
+            loaded = state._replace(load_count=state.load_count + 1)
+            yield add_owner(loaded, Owner(version, content, content.is_listed))
         for owner in state.owners:
             without_owner = state._replace(owners=state.owners - {owner})
             yield without_owner
@@ -117,22 +121,29 @@ class Model(NamedTuple):
     def _step_owner(self, state: State, owner: Owner) -> Iterator[State]:
         """`state` lacks `owner`, and each successor has it again."""
         content = owner.content
-        is_committed = content == state.versions[owner.base_index]
-        if not is_committed and owner.base_index == len(state.versions) - 1:
+        is_committed = content == owner.base
+        if not is_committed and owner.is_current:
             yield self._commit_version(state, owner)
-        if content.phase in (IDLE, CLOSING) and state.write_count < MAX_WRITE_COUNT:
+        if content.phase in SERVING_PHASES and state.write_count < MAX_WRITE_COUNT:
+            is_pending = content.phase != IDLE
+            is_listed = (
+                is_pending and self.dropped_rule is not Rule.LIST_CHANGED_ROWS_IN_EACH_COMMIT
+            )
             for row in (0, state.write_count + 2):
                 changed = owner._replace(
-                    content=content._replace(row=row),
-                    is_pending=None if owner.is_pending is None else True,
+                    content=content._replace(row=row, is_listed=is_listed or content.is_listed),
+                    is_pending=is_pending,
                 )
                 yield add_owner(state._replace(write_count=state.write_count + 1), changed)
-        if content.phase == IDLE:
+        if content.phase == IDLE and content.attempt < MAX_ATTEMPT:
+            # The scan finds only the rows that exist.
+            started = Version(COPYING, content.row, content.attempt + 1, is_listed=content.row != 0)
+            yield add_owner(state, owner._replace(content=started, is_pending=started.is_listed))
+        if content.phase == COPYING:
             yield from self._step_copy(state, owner)
         if content.phase == FROZEN:
             if is_committed or self.dropped_rule is Rule.COMMIT_THE_FREEZE_BEFORE_THE_LAST_PAGE:
-                last_row = content.row if content.is_listed else None
-                page = Page(content.attempt, content.page_count + 1, last_row, is_last=True)
+                page = create_page(content, has_row=content.is_listed, is_last=True)
                 yield add_owner(state._replace(pages=state.pages | {page}), owner)
             if is_committed and (
                 state.destination.phase == OPEN
@@ -141,49 +152,49 @@ class Model(NamedTuple):
                 yield add_owner(state, owner._replace(content=Version(CLEANING, row=0)))
 
     def _step_copy(self, state: State, owner: Owner) -> Iterator[State]:
-        content = owner.content
-        destination = state.destination
-        if owner.is_pending is None:
-            if content.attempt < MAX_ATTEMPT:
-                started = content._replace(attempt=content.attempt + 1)
-                # The scan finds only the rows that exist.
-                yield add_owner(state, owner._replace(content=started, is_pending=content.row != 0))
-        elif owner.is_waiting:
-            if destination.attempt == content.attempt and destination.page_count > owner.page_count:
-                yield add_owner(
-                    state, owner._replace(page_count=owner.page_count + 1, is_waiting=False)
+        content, page = owner.content, owner.open_page
+        if content.attempt < MAX_ATTEMPT and page in state.pages:
+            abandoned = Version(IDLE, content.row, content.attempt)
+            yield add_owner(
+                state, owner._replace(content=abandoned, is_pending=False, open_page=None)
+            )
+        if page is None:
+            if max(content.sent_page_number, len(state.pages)) < MAX_PAGE_COUNT:
+                page = create_page(content, has_row=owner.is_pending, is_last=False)
+                keeps_listing = self.dropped_rule is not Rule.LIST_A_ROW_UNTIL_ITS_PAGE_IS_CONFIRMED
+                sending = content._replace(
+                    sent_page_number=page.number, is_listed=content.is_listed and keeps_listing
                 )
+                yield add_owner(
+                    state, owner._replace(content=sending, is_pending=False, open_page=page)
+                )
+            return
+        is_committed = (owner.base.attempt, owner.base.sent_page_number) == page[:2]
+        if page not in state.pages:
+            if is_committed or self.dropped_rule is Rule.COMMIT_BEFORE_EACH_PAGE:
+                yield add_owner(state._replace(pages=state.pages | {page}), owner)
         elif (
-            state.versions[owner.base_index].attempt == content.attempt
-            or self.dropped_rule is Rule.COMMIT_AN_ATTEMPT_BEFORE_ITS_PAGES
+            state.destination.attempt == page.attempt
+            and state.destination.page_number >= page.number
         ):
-            if owner.page_count < MAX_PAGE_COUNT:
-                row = content.row if owner.is_pending else None
-                page = Page(content.attempt, owner.page_count + 1, row, is_last=False)
-                yield add_owner(
-                    state._replace(pages=state.pages | {page}),
-                    owner._replace(is_pending=False, is_waiting=True),
+            for phase in (COPYING, CLOSING):
+                confirmed = content._replace(
+                    phase=phase,
+                    page_number=page.number,
+                    is_listed=content.is_listed and owner.is_pending,
                 )
-            if owner.page_count > 0:
-                closing = content._replace(
-                    phase=CLOSING, page_count=owner.page_count, is_listed=owner.is_pending
-                )
-                yield add_owner(state, owner._replace(content=closing))
+                yield add_owner(state, owner._replace(content=confirmed, open_page=None))
 
     def _commit_version(self, state: State, owner: Owner) -> State:
         content = owner.content
-        if (
-            content.phase == CLOSING
-            and self.dropped_rule is not Rule.LIST_CHANGED_ROWS_IN_EACH_COMMIT
-        ):
-            content = content._replace(is_listed=bool(owner.is_pending))
-        is_serving = content.phase in (IDLE, CLOSING)
+        is_serving = content.phase in SERVING_PHASES
         return add_owner(
             state._replace(
-                versions=(*state.versions, content),
+                version=content,
+                owners=frozenset(other._replace(is_current=False) for other in state.owners),
                 acknowledged_row=content.row if is_serving else state.acknowledged_row,
             ),
-            owner._replace(base_index=len(state.versions), content=content),
+            owner._replace(base=content),
         )
 
     def _accept_page(self, destination: Destination, page: Page) -> Destination:
@@ -192,17 +203,22 @@ class Model(NamedTuple):
         if page.attempt > destination.attempt and not page.is_last:
             keeps_rows = self.dropped_rule is Rule.REMOVE_THE_ROWS_OF_AN_EARLIER_ATTEMPT
             return Destination(row=destination.row if keeps_rows else 0, attempt=page.attempt)
-        is_late = page.number <= destination.page_count
+        is_late = page.number <= destination.page_number
         if (
             page.attempt != destination.attempt
-            or page.number > destination.page_count + 1
+            or page.previous_number > destination.page_number
             or (is_late and self.dropped_rule is not Rule.IGNORE_LATE_PAGES)
         ):
             return destination
         stored = destination._replace(row=destination.row if page.row is None else page.row)
         if page.is_last:
             return stored._replace(phase=OPEN)
-        return stored._replace(phase=STAGING, page_count=max(page.number, destination.page_count))
+        return stored._replace(phase=STAGING, page_number=max(page.number, destination.page_number))
+
+
+def create_page(source: Version, *, has_row: bool, is_last: bool) -> Page:
+    row = source.row if has_row else None
+    return Page(source.attempt, source.sent_page_number + 1, source.page_number, row, is_last)
 
 
 def add_owner(state: State, owner: Owner) -> State:
@@ -210,10 +226,10 @@ def add_owner(state: State, owner: Owner) -> State:
 
 
 def check_invariants(state: State) -> str | None:
-    source = state.versions[-1]
+    source = state.version
     if state.destination.phase != OPEN:
         return None if source.row == state.acknowledged_row else "no shard has the row"
-    if source.phase in (IDLE, CLOSING):
+    if source.phase in SERVING_PHASES:
         return "both shards can commit the key"
     return None if state.destination.row == state.acknowledged_row else "the key has another row"
 

@@ -214,7 +214,7 @@ final class LayoutConversion {
             case KEY_NAME, KEY_SCAN, NAME_LOG, NAME_SOURCES, KEY_FLOOR -> false;
             case KEY_POLICIES, RETENTION_CLOCK, SCHEDULE -> false;
             // The new bucket has its format's count, and no backup has keys in transit.
-            case SHARD_COUNTS, SHARD_STATE, MOVING_ROW -> false;
+            case SHARD_COUNTS, SHARD_STATE, MOVING_ROW, UNCOPIED_ROW -> false;
             case LIMIT, LIMIT_USAGE -> false;
             case PARTITION, DELIVERY, BLOCKED_KEY, SUBQUEUE -> true;
             case KEY_LOCK, UNIQUE_ID, GROUP_MEMBER, MEMBER_COUNTS -> true;

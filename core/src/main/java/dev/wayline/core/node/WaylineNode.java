@@ -318,8 +318,7 @@ public final class WaylineNode implements Node {
               storages.getFirst(),
               routers.getFirst(),
               shardCountRule,
-              this::countWeightedLoops,
-              slotLoads::getClusterCommandsPerSecond);
+              () -> measureClusterLoad(slotLoads));
       routers.getFirst().getLoop().execute(resizer::runTick);
     }
     membership =
@@ -412,11 +411,12 @@ public final class WaylineNode implements Node {
                     history)));
   }
 
-  private int countWeightedLoops() {
-    return view.owners().stream()
-        .filter(owner -> owner.weight() > 0)
-        .mapToInt(Owner::loopCount)
-        .sum();
+  private ShardCountRule.ClusterLoad measureClusterLoad(SlotLoads slotLoads) {
+    List<Owner> owners = view.owners().stream().filter(owner -> owner.weight() > 0).toList();
+    return new ShardCountRule.ClusterLoad(
+        owners.size(),
+        owners.stream().mapToInt(Owner::loopCount).sum(),
+        slotLoads.getClusterCommandsPerSecond());
   }
 
   private boolean isOwner(RootId root) {

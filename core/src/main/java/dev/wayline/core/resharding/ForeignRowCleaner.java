@@ -23,7 +23,7 @@ final class ForeignRowCleaner extends PagedScan {
     shard.putState(
         shard.getState().toBuilder()
             .setPhase(Phase.CLEANING)
-            .clearChangedRowKeys()
+            .clearScanPosition()
             .clearRecordPosition());
     removeResidentRows();
     startIfNeeded();
@@ -34,6 +34,7 @@ final class ForeignRowCleaner extends PagedScan {
     for (Row row :
         Iterables.concat(
             shard.table.listResident(ShardRows.MOVING_PREFIX),
+            shard.table.listResident(ShardRows.UNCOPIED_PREFIX),
             Iterables.filter(KeyHandover.listResidentKeyRows(shard.table), this::isForeign))) {
       shard.table.removeResident(row.getKey());
     }

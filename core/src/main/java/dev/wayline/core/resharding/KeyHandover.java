@@ -15,7 +15,6 @@ import dev.wayline.core.table.RowKind;
 import dev.wayline.core.table.Table;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.TreeSet;
 
 /**
  * Sends what the copy lacks, from a source that no longer serves the keys. Their rows are constant
@@ -28,7 +27,7 @@ final class KeyHandover {
   private final Root root;
   private final Runnable onAccepted;
   private final PageReader pages;
-  private final NavigableSet<RowKey> pendingKeys = new TreeSet<>();
+  private final NavigableSet<RowKey> pendingKeys;
   private final RecordPosition.Builder recordPosition;
   private int failureCount;
 
@@ -38,6 +37,7 @@ final class KeyHandover {
     this.onAccepted = onAccepted;
     root = shard.root;
     pages = new PageReader(shard);
+    pendingKeys = shard.listUncopiedKeys();
     recordPosition = shard.getState().getRecordPosition().toBuilder();
   }
 
@@ -83,22 +83,16 @@ final class KeyHandover {
 
   /** Until the commit, another owner of the source could still change the keys. */
   void start() {
-    shard.getState().getChangedRowKeysList().forEach(key -> pendingKeys.add(RowKey.copyOf(key)));
     shard.table.listResident(ShardRows.MOVING_PREFIX).forEach(row -> pendingKeys.add(row.getKey()));
     root.afterCommit(this::readPage);
   }
 
   private void readPage() {
-    pages.takeRows(
-        pendingKeys, 4 * shard.getPageBytes(), this::buildPage, () -> retryStep(this::readPage));
+    pages.takeRows(pendingKeys, this::buildPage, () -> retryStep(this::readPage));
   }
 
   private void buildPage(List<KeyPage.Row> rows) {
-    KeyPage.Builder page =
-        KeyPage.newBuilder()
-            .setMove(shard.getState().getMove())
-            .setNumber(shard.getState().getPageCount() + 1)
-            .addAllRows(rows);
+    KeyPage.Builder page = shard.createPage().addAllRows(rows);
     Entry floor = shard.table.getResident(ShardRows.FLOOR_KEY);
     if (floor != null) {
       page.setKeyFloor(floor.getKeyFloor());

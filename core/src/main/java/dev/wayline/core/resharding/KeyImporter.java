@@ -61,19 +61,19 @@ record KeyImporter(Shard shard, ForeignRowCleaner cleaner) {
     }
     ShardState state = shard.getState();
     if (!page.getMove().equals(state.getMove())
-        || page.getNumber() > state.getPageCount() + 1
+        || page.getPreviousNumber() > state.getPageNumber()
         || !(shard.isInPhase(Phase.STAGING) || (shard.isInPhase(Phase.IDLE) && !isFinal))) {
       confirmReply(call, /* isAccepted= */ false);
       return;
     }
     confirmReply(call, /* isAccepted= */ true);
     // A late copy of a page would replace newer rows.
-    if (page.getNumber() <= state.getPageCount()) {
+    if (page.getNumber() <= state.getPageNumber()) {
       return;
     }
     storePage.run();
     if (!isFinal) {
-      shard.putState(state.toBuilder().setPhase(Phase.STAGING).setPageCount(page.getNumber()));
+      shard.putState(state.toBuilder().setPhase(Phase.STAGING).setPageNumber(page.getNumber()));
     } else if (page.getIsLast()) {
       int modulus = shard.getMovingRange().getModulus();
       shard.putState(
@@ -87,7 +87,7 @@ record KeyImporter(Shard shard, ForeignRowCleaner cleaner) {
   /** The source may have removed rows since an earlier attempt copied them. */
   private void startAttempt(KeyMove move) {
     if (shard.isInPhase(Phase.IDLE) || shard.isInPhase(Phase.STAGING)) {
-      shard.putState(shard.getState().toBuilder().setMove(move).clearPageCount());
+      shard.putState(shard.getState().toBuilder().setMove(move).clearPageNumber());
     }
     if (shard.isInPhase(Phase.STAGING)) {
       cleaner.startCleaning();

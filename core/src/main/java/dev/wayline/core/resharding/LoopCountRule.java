@@ -3,12 +3,17 @@ package dev.wayline.core.resharding;
 import dev.wayline.core.port.CoreLimits;
 
 /**
- * Gives each loop of a busy cluster 2 to 5 shards. With fewer, the loops' loads would differ by a
- * factor of 2 or more. With more, each task queue would send more and smaller relays.
+ * Gives each loop of a busy or large cluster 2 to 5 shards. With fewer, the loops' loads would
+ * differ by a factor of 2 or more. With more, each task queue would send more and smaller relays.
  */
 public final class LoopCountRule implements ShardCountRule {
   private static final int MIN_SHARDS_PER_LOOP = 2;
   private static final int MAX_SHARDS_PER_LOOP = 5;
+
+  /** So many servers are started for a high load, and a step costs least before that arrives. */
+  private static final int LARGE_SERVER_COUNT = 8;
+
+  private static final long IDLE_GROWTH_DELAY_MILLIS = 1000;
 
   /** After a longer gap, another server may have decided, or keys have moved. */
   private static final long MAX_INTERVAL_MILLIS = 5000;
@@ -30,10 +35,12 @@ public final class LoopCountRule implements ShardCountRule {
   }
 
   @Override
-  public int selectCount(int count, int loopCount, long commandsPerSecond, long nowMillis) {
+  public int selectCount(int count, ClusterLoad load, long nowMillis) {
+    int loopCount = load.loopCount();
     int neededCount = count;
     if (count < MIN_SHARDS_PER_LOOP * loopCount) {
-      neededCount = commandsPerSecond >= minCommandsPerShard * count ? 2 * count : count;
+      boolean isBusy = load.commandsPerSecond() >= minCommandsPerShard * count;
+      neededCount = isBusy || load.serverCount() >= LARGE_SERVER_COUNT ? 2 * count : count;
     } else if (count > MAX_SHARDS_PER_LOOP * loopCount) {
       neededCount = count / 2;
     }
@@ -45,11 +52,14 @@ public final class LoopCountRule implements ShardCountRule {
         || nowMillis - lastCallMillis > MAX_INTERVAL_MILLIS) {
       proposedCount = neededCount;
       proposalMillis = nowMillis;
-      // Each server that joins takes shards, which restarts their copies.
+      // Each server that joins is cold, and has to load its shards first.
       highestLoopCount = loopCount;
     }
     lastCallMillis = nowMillis;
-    long delayMillis = neededCount > count ? growthDelayMillis : shrinkDelayMillis;
+    long delayMillis =
+        neededCount <= count
+            ? shrinkDelayMillis
+            : load.isIdle() ? IDLE_GROWTH_DELAY_MILLIS : growthDelayMillis;
     int selectedCount = nowMillis - proposalMillis >= delayMillis ? neededCount : count;
     selectedDirection = Integer.signum(selectedCount - count);
     return selectedCount;

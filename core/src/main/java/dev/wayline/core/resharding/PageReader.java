@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Reads the rows of a {@link KeyPage}, with their payloads. */
 final class PageReader {
-  static final int MAX_ROW_COUNT = 1024;
+  static final int MAX_ROW_COUNT = 4096;
 
   /** The destination stores a damaged value as lost, so damage in transit must be ruled out. */
   private static final int MIN_DAMAGED_READ_COUNT = 3;
@@ -35,10 +35,7 @@ final class PageReader {
    * change can add them again. After a failure they are pending again.
    */
   void takeRows(
-      NavigableSet<RowKey> pendingKeys,
-      int maxBytes,
-      Consumer<List<KeyPage.Row>> onRows,
-      Runnable onFailure) {
+      NavigableSet<RowKey> pendingKeys, Consumer<List<KeyPage.Row>> onRows, Runnable onFailure) {
     List<RowKey> keys = pendingKeys.stream().limit(MAX_ROW_COUNT).toList();
     shard.table.readPaged(
         reader ->
@@ -50,7 +47,7 @@ final class PageReader {
                             : reader.findEntry(key))
                 .toList(),
         entries -> {
-          List<KeyPage.Row> rows = selectRows(keys, entries, maxBytes);
+          List<KeyPage.Row> rows = selectRows(keys, entries, 4 * shard.getPageBytes());
           List<RowKey> takenKeys = keys.subList(0, rows.size());
           takenKeys.forEach(pendingKeys::remove);
           Join.runAll(

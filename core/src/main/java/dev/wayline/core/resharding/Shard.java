@@ -3,10 +3,15 @@ package dev.wayline.core.resharding;
 import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Entry;
+import dev.wayline.core.proto.KeyPage;
 import dev.wayline.core.proto.KeyRange;
 import dev.wayline.core.proto.ShardState;
 import dev.wayline.core.runtime.Root;
+import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.Table;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What the parts of a {@link ShardMachine} share: the root and its stored state. */
 final class Shard {
@@ -56,7 +61,22 @@ final class Shard {
     return RootId.forShard((isChild() ? KeyRanges.getParentRange(range) : range).getShardIndex());
   }
 
-  /** Returns the size of a page of rows, and of the records in a page. */
+  /** Returns the keys of the paged rows whose present entries the destination may lack. */
+  NavigableSet<RowKey> listUncopiedKeys() {
+    return table.listResident(ShardRows.UNCOPIED_PREFIX).stream()
+        .map(row -> RowKey.copyOf(row.getKey().getSuffixAfter(ShardRows.UNCOPIED_PREFIX)))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns an empty page that follows the last one that the destination has confirmed. */
+  KeyPage.Builder createPage() {
+    return KeyPage.newBuilder()
+        .setMove(state.getMove())
+        .setNumber(state.getSentPageNumber() + 1)
+        .setPreviousNumber(state.getPageNumber());
+  }
+
+  /** Returns the size of the records in a page. Its rows may have four times as much. */
   int getPageBytes() {
     return root.getLimits().segmentBytes() / 4;
   }

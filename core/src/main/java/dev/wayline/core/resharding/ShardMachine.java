@@ -5,6 +5,7 @@ import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.KeyMove;
 import dev.wayline.core.proto.Reply;
+import dev.wayline.core.proto.ShardState;
 import dev.wayline.core.proto.ShardState.Phase;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.Root;
@@ -37,6 +38,7 @@ public final class ShardMachine implements StateMachine {
     shard = new Shard(root);
     cleaner = new ForeignRowCleaner(shard);
     switch (shard.getState().getPhase()) {
+      case COPYING -> startCopier();
       case CLOSING -> KeyHandover.freezeKeys(shard);
       case OPENING -> {
         KeyImporter.openKeys(shard);
@@ -89,7 +91,10 @@ public final class ShardMachine implements StateMachine {
 
   @Override
   public boolean hasBackgroundWork() {
-    return isCopying() || shard.isInPhase(Phase.FROZEN) || shard.isInPhase(Phase.OPENING);
+    return switch (shard.getState().getPhase()) {
+      case COPYING, CLOSING, FROZEN, OPENING -> true;
+      case IDLE, STAGING, CLEANING, UNRECOGNIZED -> false;
+    };
   }
 
   private void passCall(Call call) {
@@ -106,7 +111,7 @@ public final class ShardMachine implements StateMachine {
 
   private void moveKeys(Call call, KeyMove move) {
     boolean ownsKeys = KeyRanges.containsRange(shard.getOwnedRange(), move.getRange());
-    boolean isIdle = shard.isInPhase(Phase.IDLE) && !isCopying();
+    boolean isIdle = shard.isInPhase(Phase.IDLE);
     // A late command must not undo a later change of the count.
     if (ownsKeys
         && isIdle
@@ -114,16 +119,22 @@ public final class ShardMachine implements StateMachine {
         && root.getRecords().isExportable()
         && hasAllNames.getAsBoolean()) {
       long attempt = shard.getState().getMove().getAttempt() + 1;
-      shard.putState(shard.getState().toBuilder().setMove(move.toBuilder().setAttempt(attempt)));
+      shard.putState(
+          ShardState.newBuilder()
+              .setModulus(shard.getState().getModulus())
+              .setPhase(Phase.COPYING)
+              .setMove(move.toBuilder().setAttempt(attempt))
+              .setScanPosition(ShardRows.KEY_PREFIX.toByteString()));
       root.getCounters().incrementCounter(Counter.STARTED_KEY_MOVES);
-      copier = new KeyCopier(shard);
-      copier.start();
+      startCopier();
     }
-    root.confirmReply(call, Reply.newBuilder().setHasMovedKeys(isIdle && !ownsKeys).build());
+    boolean hasMovedKeys = !ownsKeys && (isIdle || shard.isInPhase(Phase.CLEANING));
+    root.confirmReply(call, Reply.newBuilder().setHasMovedKeys(hasMovedKeys).build());
   }
 
-  private boolean isCopying() {
-    return copier != null && !copier.isAbandoned();
+  private void startCopier() {
+    copier = new KeyCopier(shard, cleaner::startCleaning);
+    copier.start();
   }
 
   private void finishHandover() {

@@ -1,5 +1,6 @@
 package dev.wayline.core.resharding;
 
+import com.google.common.primitives.Ints;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.RootId;
@@ -9,12 +10,12 @@ import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.KeyMove;
 import dev.wayline.core.proto.KeyRange;
 import dev.wayline.core.proto.ShardCounts;
+import dev.wayline.core.resharding.ShardCountRule.ClusterLoad;
 import dev.wayline.core.runtime.CommandSender;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +33,14 @@ public final class ShardResizer {
 
   private static final int MIN_CONCURRENCY = 4;
 
+  /** An idle cluster that needs more shards moves the keys of all at once. */
+  private static final int IDLE_MOVES_PER_LOOP = 2;
+
   private final Storage storage;
   private final CommandSender sender;
   private final ShardMap shardMap;
   private final ShardCountRule rule;
-  private final IntSupplier loopCount;
-  private final LongSupplier commandsPerSecond;
+  private final Supplier<ClusterLoad> load;
   private final Set<RootId> calledRoots = new HashSet<>();
 
   /** The moves of {@link #plannedVersion} that are not known to have ended. */
@@ -46,17 +49,12 @@ public final class ShardResizer {
   private long plannedVersion;
 
   public ShardResizer(
-      Storage storage,
-      CommandSender sender,
-      ShardCountRule rule,
-      IntSupplier loopCount,
-      LongSupplier commandsPerSecond) {
-    this.loopCount = loopCount;
+      Storage storage, CommandSender sender, ShardCountRule rule, Supplier<ClusterLoad> load) {
     this.storage = storage;
     this.sender = sender;
     this.shardMap = sender.getShardMap();
     this.rule = rule;
-    this.commandsPerSecond = commandsPerSecond;
+    this.load = load;
   }
 
   public void runTick() {
@@ -75,11 +73,7 @@ public final class ShardResizer {
 
   private void applyRule(ShardCounts counts) {
     int target =
-        rule.selectCount(
-            counts.getCount(),
-            loopCount.getAsInt(),
-            commandsPerSecond.getAsLong(),
-            storage.loop().getMonotonicMillis());
+        rule.selectCount(counts.getCount(), load.get(), storage.loop().getMonotonicMillis());
     if (target != counts.getCount()
         && target >= shardMap.getFormat().getShardCount()
         && target <= ShardMap.MAX_SHARD_COUNT) {
@@ -102,8 +96,10 @@ public final class ShardResizer {
     if (openMoves.isEmpty()) {
       updateCounts(counts.toBuilder().setCount(isGrowth ? modulus : modulus / 2));
     }
+    ClusterLoad present = load.get();
+    int minConcurrency = present.isIdle() ? IDLE_MOVES_PER_LOOP * present.loopCount() : 0;
     openMoves.stream()
-        .limit(Math.max(MIN_CONCURRENCY, modulus / 2 / WAVE_COUNT))
+        .limit(Ints.max(MIN_CONCURRENCY, minConcurrency, modulus / 2 / WAVE_COUNT))
         .forEach(range -> requestMove(range, isGrowth ? KeyRanges.getParentRange(range) : range));
   }
 

@@ -17,6 +17,9 @@ public final class ShardRows {
   /** Precedes the row key of a resident row on its way, which no rule may find. */
   static final RowKey MOVING_PREFIX = RowKind.MOVING_ROW.toKey();
 
+  /** Precedes the row key of a paged row whose present entry the destination may lack. */
+  static final RowKey UNCOPIED_PREFIX = RowKind.UNCOPIED_ROW.toKey();
+
   static final RowKey FLOOR_KEY = RowKind.KEY_FLOOR.toKey();
   static final RowKey KEY_PREFIX = RowKind.KEY.toKey();
   static final RowKey RESULT_PREFIX = RowKind.TASK_RESULT.toKey();

@@ -4,11 +4,13 @@
  * move: a queue follows by its own resizing.
  *
  * <ol>
- *   <li>The source goes on serving, and copies its paged rows in numbered pages, and then those
- *       that have changed meanwhile. The destination, in {@code STAGING}, stores but ignores them.
- *       A new owner of the source starts another attempt, for which the destination first removes
- *       them.
- *   <li>In {@code CLOSING}, each commit of the source lists the rows that it has not copied.
+ *   <li>The source goes on serving in {@code COPYING}. It scans its paged rows, and each commit
+ *       lists those that the scan has found or that have changed since. It sends them in numbered
+ *       pages, each after a commit, and lists a row until its page is confirmed. So any new owner
+ *       continues the copy.
+ *   <li>The destination, in {@code STAGING}, stores but ignores them. If it fails for long, the
+ *       source starts another attempt, for which the destination first removes them.
+ *   <li>Once few rows are listed, the source commits {@code CLOSING}.
  *   <li>Any load of such a version gives the keys up, and is {@code FROZEN}. Once that is
  *       committed, it sends the listed rows and the resident ones. Calls on the keys wait.
  *   <li>The last page makes the destination {@code OPENING}, and any load of that owns the keys.

@@ -36,7 +36,8 @@ public enum RowKind {
   ROOT_QUEUE(13),
   SHARD_COUNTS(60),
   SHARD_STATE(61),
-  MOVING_ROW(62);
+  MOVING_ROW(62),
+  UNCOPIED_ROW(63);
 
   final byte code;
 

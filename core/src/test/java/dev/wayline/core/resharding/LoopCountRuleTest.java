@@ -3,6 +3,7 @@ package dev.wayline.core.resharding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.core.port.CoreLimits;
+import dev.wayline.core.resharding.ShardCountRule.ClusterLoad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,22 +14,38 @@ class LoopCountRuleTest {
     ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
     for (int second = 0; second < 25; second++) {
       int loopCount = Math.min(96, 36 + 4 * second);
-      assertThat(rule.selectCount(64, loopCount, 1_000_000, 1000L * second)).isEqualTo(64);
+      assertThat(rule.selectCount(64, new ClusterLoad(3, loopCount, 1_000_000), 1000L * second))
+          .isEqualTo(64);
     }
 
-    assertThat(rule.selectCount(64, 96, 1_000_000, 25_000)).isEqualTo(128);
+    assertThat(rule.selectCount(64, new ClusterLoad(3, 96, 1_000_000), 25_000)).isEqualTo(128);
   }
 
   @Test
   void waitsOnceForSeveralStepsInOneDirection() {
     ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
     for (int second = 0; second <= 120; second++) {
-      rule.selectCount(512, 12, 0, 1000L * second);
+      rule.selectCount(512, new ClusterLoad(3, 12, 0), 1000L * second);
     }
 
-    assertThat(rule.selectCount(256, 12, 0, 180_000)).isEqualTo(128);
-    assertThat(rule.selectCount(128, 96, 1_000_000, 240_000)).isEqualTo(128);
-    assertThat(rule.selectCount(128, 12, 0, 241_000)).isEqualTo(128);
+    assertThat(rule.selectCount(256, new ClusterLoad(3, 12, 0), 180_000)).isEqualTo(128);
+    assertThat(rule.selectCount(128, new ClusterLoad(3, 96, 1_000_000), 240_000)).isEqualTo(128);
+    assertThat(rule.selectCount(128, new ClusterLoad(3, 12, 0), 241_000)).isEqualTo(128);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The servers of 8 loops, the commands a second, the seconds, and the expected count.
+    "7, 0, 600, 64",
+    "8, 0, 1, 128",
+    "8, 10000, 9, 64",
+    "8, 10000, 10, 128"
+  })
+  void largeClusterGrowsBeforeItIsBusy(
+      int serverCount, long commandRate, int seconds, int expectedCount) {
+    ClusterLoad load = new ClusterLoad(serverCount, 8 * serverCount, commandRate);
+
+    assertThat(selectCountAfter(seconds, 64, load)).isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
@@ -47,12 +64,16 @@ class LoopCountRuleTest {
     "128, 24, 40000, 120, 64"
   })
   void selectsCount(int count, int loopCount, long commandRate, int seconds, int expectedCount) {
+    assertThat(selectCountAfter(seconds, count, new ClusterLoad(3, loopCount, commandRate)))
+        .isEqualTo(expectedCount);
+  }
+
+  private static int selectCountAfter(int seconds, int count, ClusterLoad load) {
     ShardCountRule rule = new LoopCountRule(CoreLimits.forHeap(1 << 30));
     int selectedCount = count;
     for (int second = 0; second <= seconds; second++) {
-      selectedCount = rule.selectCount(count, loopCount, commandRate, 1000L * second);
+      selectedCount = rule.selectCount(count, load, 1000L * second);
     }
-
-    assertThat(selectedCount).isEqualTo(expectedCount);
+    return selectedCount;
   }
 }

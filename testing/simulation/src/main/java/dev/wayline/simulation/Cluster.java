@@ -74,7 +74,7 @@ final class Cluster {
               resources,
               getMaxFeatureLevel(config.address()),
               createLocalState(config.address(), resources.getLast().loop()));
-  private Function<NodeConfig, ShardCountRule> shardCountRules = _ -> (count, _, _, _) -> count;
+  private Function<NodeConfig, ShardCountRule> shardCountRules = _ -> (count, _, _) -> count;
   private double wrongListingFraction;
   private long wallOriginMillis = WALL_ORIGIN_MILLIS;
   private long rollbackMarkerWriteCount;
@@ -380,9 +380,9 @@ final class Cluster {
     WaylineNode node = nodeFactory.apply(config, resources);
     ShardCountRule rule = shardCountRules.apply(config);
     node.setShardCountRule(
-        (count, loopCount, commandsPerSecond, nowMillis) ->
+        (count, load, nowMillis) ->
             requestedShardCount == 0
-                ? rule.selectCount(count, loopCount, commandsPerSecond, nowMillis)
+                ? rule.selectCount(count, load, nowMillis)
                 : Math.clamp(requestedShardCount, count / 2, 2 * count));
     serverCounters.add(node.getCounters());
     return node;

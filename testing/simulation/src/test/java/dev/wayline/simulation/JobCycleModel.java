@@ -11,6 +11,7 @@ import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulation.ModelConsumer.Job;
 import dev.wayline.simulator.model.Faults;
@@ -81,6 +82,11 @@ public final class JobCycleModel {
     if (options.pauseIntervalMillis > 0) {
       client.scheduler.scheduleMillis(FIRST_PAUSE_MILLIS, () -> pauseServers(0));
     }
+    if (options.doublingSecond > 0) {
+      client.scheduler.scheduleMillis(
+          1000L * options.doublingSecond,
+          () -> simulation.cluster.requestShardCount(2 * options.shardCount));
+    }
     if (options.slowdownSecond > 0) {
       client.scheduler.scheduleMillis(
           1000L * options.slowdownSecond,
@@ -149,6 +155,11 @@ public final class JobCycleModel {
             .getGetQueue();
     figures.put("partitions", (double) queue.getPartitionCount());
     figures.put("backlog", (double) queue.getReadyCount());
+    for (Counter counter :
+        List.of(Counter.STARTED_KEY_MOVES, Counter.FINISHED_KEY_MOVES, Counter.COPIED_KEY_ROWS)) {
+      figures.put(
+          ModelFigures.formatName(counter), (double) simulation.cluster.sumCounter(counter));
+    }
     return figures;
   }
 

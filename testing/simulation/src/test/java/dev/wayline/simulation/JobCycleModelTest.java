@@ -40,6 +40,20 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void tasksStayInTheirKeysShardsWhileTheShardCountDoubles() {
+    JobCycleModel model =
+        startModel(
+            Layout.PACKED,
+            "--servers 2 --cores 1 --shards 32 --rate 500 --enqueue-batch 250 --doubling-second 6");
+    model.measureFigures(9);
+    Map<String, Double> figures = model.measureFigures(3);
+
+    assertThat(figures.get("partitions")).isEqualTo(64);
+    assertThat(figures.get("finished_key_moves")).isLessThan(32);
+    assertThat(figures.get("same_root_tasks")).isGreaterThan(0.85);
+  }
+
+  @Test
   void overloadOfTasksKeepsTheGoodputAndTheFollowUpsPrompt() {
     JobCycleModel model =
         startModel(Layout.OBJECTS, "--servers 1 --cores 1 --rate 400 --slowdown 3 --rate-factor 4");

@@ -103,7 +103,7 @@ final class ModelFigures {
     return values.isEmpty() ? 0 : Quantiles.percentiles().index(percent).compute(values);
   }
 
-  private static String formatName(Enum<?> constant) {
+  static String formatName(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -44,6 +44,9 @@ final class ModelOptions {
   @Option(names = "--shards")
   int shardCount = 64;
 
+  @Option(names = "--doubling-second", description = "When the shard count begins to double.")
+  int doublingSecond;
+
   @Option(names = "--partition-work", description = "The load for which a queue gets a partition.")
   int partitionWorkPerSecond = LIMITS.partitionWorkPerSecond();
 

@@ -102,6 +102,19 @@ final class ShardCountTest {
   }
 
   @Test
+  void largeClusterHasItsShardsBeforeItsLoadArrives() {
+    script =
+        new ScriptedCluster(
+            Simulations.createSimulation(Layout.PACKED, 8, 8, Cluster::useShardCountRule));
+    ShardInvariants shards = script.cluster.getBucket().getShards();
+
+    script.scheduler.runForMillis(15_000);
+
+    assertThat(shards.isSettled()).isTrue();
+    assertThat(shards.getCounts().getCount()).as("with 8 to 16 loops").isIn(16, 32);
+  }
+
+  @Test
   void countWaitsForTheLastServerOfTheEarlierRelease() {
     script = createCluster(Cluster::useRelease04);
     keys = new ScriptedKeys(script);

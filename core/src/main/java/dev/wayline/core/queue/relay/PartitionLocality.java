@@ -44,10 +44,15 @@ public final class PartitionLocality {
    */
   static int selectIndex(Topology topology, QueueRoutes routes, int plainSelector, String key) {
     int partitionCount = routes.entry().getPartitionCount();
-    if (key.isEmpty() || routes.isPacked()) {
+    if (key.isEmpty() || (routes.isPacked() && !routes.isInEveryShard())) {
       return routes.selectIndex(partitionCount, plainSelector, key);
     }
     RootId keyRoot = topology.getKeyRoot(key);
+    if (routes.isPacked()) {
+      // While the shard count changes, only the server's map says which keys have moved.
+      int index = routes.getIndexIn(keyRoot);
+      return index < partitionCount ? index : routes.selectIndex(partitionCount, 0, key);
+    }
     int selector =
         computeSelector(topology, routes, topology.getOwnerAddress(keyRoot), keyRoot.low());
     return routes.selectIndex(partitionCount, selector, "");

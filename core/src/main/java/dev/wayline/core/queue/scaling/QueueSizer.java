@@ -99,7 +99,7 @@ public final class QueueSizer {
   }
 
   private int getMaxCount() {
-    int shardCount = root.getTopology().getShardMap().getCounts().getTargetCount();
+    int shardCount = root.getTopology().getShardMap().getUsedCount();
     return partition.getRoutes().getMaxCount(shardCount);
   }
 
