@@ -63,6 +63,7 @@ public final class CommitLog {
   private double dueCheckpointCount;
   private @Nullable Cancellable entryTimer;
   private boolean isEntryScheduled;
+  private boolean isClosing;
   private boolean isClosed;
 
   /** The encoded changes that lead to the version {@code sequence} of a shard. */
@@ -132,8 +133,10 @@ public final class CommitLog {
     return isClosed;
   }
 
-  boolean hasEntryInFlight() {
-    return !pendingEntries.isEmpty();
+  /** Starts no further entry. One that is abandoned in flight would stay until the next sweep. */
+  void closeAfterPendingEntries() {
+    isClosing = true;
+    scheduleEntry();
   }
 
   boolean hasFailedFirstEntry() {
@@ -184,7 +187,11 @@ public final class CommitLog {
   }
 
   private void scheduleEntry() {
-    if (isEntryScheduled
+    if (isClosing && pendingEntries.isEmpty()) {
+      close();
+    }
+    if (isClosing
+        || isEntryScheduled
         || waitingMembers.isEmpty()
         || pendingEntries.size() >= MAX_IN_FLIGHT_COUNT
         || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {

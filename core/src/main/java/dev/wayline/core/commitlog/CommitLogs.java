@@ -17,8 +17,11 @@ public final class CommitLogs {
   /** Each log that the store does not take stalls its roots until it closes. */
   private static final long BACKOFF_MILLIS = 30_000;
 
-  /** A log has about this many entries in flight, so it saves writes above as many commits. */
+  /** A log has about this many entries in flight. */
   private static final int PIPELINE_DEPTH = 2;
+
+  /** An entry takes a write and a read of the rollback marker, and a busy root's CAS no read. */
+  private static final int REQUESTS_PER_ENTRY = 2;
 
   /**
    * Up to this latency, a second entry in flight costs more CPU time than the wait that it saves.
@@ -27,6 +30,9 @@ public final class CommitLogs {
 
   /** A single shard gains from the pipeline too, once it is being written most of the time. */
   private static final double BUSY_SHARD_FRACTION = 0.8;
+
+  /** An open log stays down to this part of the load that opens one, since each change costs. */
+  private static final double CLOSE_LOAD_FRACTION = 0.75;
 
   private static final double LATENCY_WEIGHT = 1 / 64.0;
 
@@ -86,9 +92,8 @@ public final class CommitLogs {
     boolean needsLog = needsLog();
     committedShards.clear();
     periodCommitMillis = 0;
-    // An entry in flight would stay until the next sweep, and its replies would wait for a CAS.
-    if (log != null && ((!needsLog && !log.hasEntryInFlight()) || log.isClosed())) {
-      log.close();
+    if (log != null && (!needsLog || log.isClosed())) {
+      log.closeAfterPendingEntries();
       if (log.hasFailedFirstEntry()) {
         nextOpenMillis = loop.getMonotonicMillis() + BACKOFF_MILLIS;
       }
@@ -108,9 +113,12 @@ public final class CommitLogs {
       return false;
     }
     double meanInFlightCount = (double) periodCommitMillis / (nowMillis - periodStartMillis);
-    double minCount = Math.min(PIPELINE_DEPTH, BUSY_SHARD_FRACTION * committedShards.cardinality());
+    double minCount =
+        Math.min(
+            PIPELINE_DEPTH * REQUESTS_PER_ENTRY,
+            BUSY_SHARD_FRACTION * committedShards.cardinality());
     return storage.config().commitLogMode() == CommitLogMode.ALWAYS
-        || meanInFlightCount >= (log == null ? minCount : minCount / 2);
+        || meanInFlightCount >= (log == null ? minCount : CLOSE_LOAD_FRACTION * minCount);
   }
 
   private long computeIntervalMillis() {

@@ -124,6 +124,22 @@ final class CommitLogTest {
   }
 
   @Test
+  void unneededLogClosesAlthoughAnEntryIsAlwaysInFlight() {
+    startLoad(1);
+    isWriting = false;
+    script.measureMillisUntil(() -> writerCount == 0);
+    script.cluster.setWriteDelayMillis(300);
+
+    acquireKeysInTurn("first", 0);
+    script.scheduler.runForMillis(150);
+    acquireKeysInTurn("second", 0);
+    script.scheduler.runForMillis(4_000);
+
+    assertThat(measureCounter(Counter.LOG_ENTRIES, 3_000))
+        .isLessThan(measureCounter(Counter.COMMITS, 3_000) / 4);
+  }
+
+  @Test
   void survivorsReplayTheLogsOfAKilledServerUnderStaleReads() {
     startLoad(3);
     store.setFaults(RollbackRun.HEALTHY.withStaleReads(0.5, 5_000));
@@ -377,6 +393,14 @@ final class CommitLogTest {
   private long acquireKey(String key) {
     var acquire = AcquireRequest.newBuilder().setKey(key).setTtlMs(ScriptedCluster.LONG_TTL_MILLIS);
     return script.clients.createCall(acquire).awaitSuccess().getAcquire().getToken();
+  }
+
+  private void acquireKeysInTurn(String keyPrefix, int index) {
+    var acquire = AcquireRequest.newBuilder().setKey(keyPrefix + index);
+    script
+        .clients
+        .createCall(acquire.setTtlMs(ScriptedCluster.LONG_TTL_MILLIS))
+        .start(_ -> acquireKeysInTurn(keyPrefix, index + 1));
   }
 
   private void writeValues(String key, long token, int sequence) {
