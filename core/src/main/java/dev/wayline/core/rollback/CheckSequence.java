@@ -30,6 +30,11 @@ final class CheckSequence {
 
   private static final int MAX_READ_COUNT = 16;
 
+  /**
+   * The limit while reads fail or are slow. More would queue in an outage, and burst at its end.
+   */
+  private static final int MAX_FAILING_READ_COUNT = 4;
+
   /** This many consecutive reads of an old version start a write check. */
   private static final int MAX_STALE_READ_COUNT = 3;
 
@@ -118,10 +123,12 @@ final class CheckSequence {
     if (hasPassed(checkNumber)) {
       return;
     }
-    if (failedReadNumber > passedReadNumber) {
+    boolean areReadsFailing = failedReadNumber > passedReadNumber;
+    if (areReadsFailing) {
       startWriteCheck.run();
     }
-    if (checkNumber > startedReadNumber && readCount < MAX_READ_COUNT) {
+    if (checkNumber > startedReadNumber
+        && readCount < (areReadsFailing ? MAX_FAILING_READ_COUNT : MAX_READ_COUNT)) {
       long intervalMillis =
           unreadRequestCount.get() < BUSY_REQUEST_COUNT
               ? READ_INTERVAL_MILLIS

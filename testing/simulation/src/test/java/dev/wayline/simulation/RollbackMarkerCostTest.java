@@ -51,6 +51,26 @@ final class RollbackMarkerCostTest {
   }
 
   @Test
+  void outageQueuesFewReadsOfTheMarkers() {
+    for (int index = 0; index < 100; index++) {
+      simulation.clients.createCall(createAcquire(index)).awaitSuccess();
+    }
+    cluster.getStore().setFaults(Faults.NONE.withOutage(true));
+    simulation.scheduler.runForMillis(2_000);
+    for (int index = 0; index < 100; index++) {
+      var renew = RenewRequest.newBuilder().setKey("k" + index).setToken(1);
+      simulation.clients.createCall(renew).start(_ -> {});
+      simulation.scheduler.runForMillis(50);
+    }
+    cluster.getStore().setFaults(Faults.NONE);
+    long earlierReadCount = cluster.getStore().getCounters().reads();
+
+    simulation.scheduler.runForMillis(3_000);
+
+    assertThat(cluster.getStore().getCounters().reads() - earlierReadCount).isLessThan(80);
+  }
+
+  @Test
   void slowWritesAreWaitedForOnce() {
     cluster.setWriteDelayMillis(SLOW_MILLIS);
     assertThat(measureMeanMillis(RollbackMarkerCostTest::createAcquire))
