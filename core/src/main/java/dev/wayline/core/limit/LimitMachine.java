@@ -104,7 +104,7 @@ public final class LimitMachine implements StateMachine {
           case NOT_FOUND -> describeAbsence(name);
           case TOO_LARGE -> "The bucket has the maximum of " + Limits.MAX_LIMIT_COUNT + " limits";
           case INVALID_ARGUMENT ->
-              "The limit \"%s\" is in use; remove it from the settings of its queues first"
+              "The limit \"%s\" is in use; to delete it, or to change between max_concurrent and rate_per_second, first remove it from the settings of its queues"
                   .formatted(name);
           default -> outcome.getRefusal().name();
         };
@@ -123,6 +123,10 @@ public final class LimitMachine implements StateMachine {
     LimitAccount account = accountsByName.computeIfAbsent(name, allocator::createAccount);
     Limit next =
         settings.toBuilder().addAllQueues(account.stored.getLimit().getQueuesList()).build();
+    // Under a rate, the catalog does not track the deliveries in flight.
+    if (next.getQueuesCount() > 0 && (next.getRatePerSecond() > 0) != account.isRate()) {
+      return Outcomes.createRefusal(FailureCode.INVALID_ARGUMENT);
+    }
     if (!next.equals(account.stored.getLimit())) {
       // A counter would repeat after a deletion.
       long version = root.getRandom().nextLong(1, Long.MAX_VALUE);

@@ -200,6 +200,23 @@ final class SharedLimitTest {
   }
 
   @Test
+  void limitChangesItsKindOnlyOnceNoQueueNamesIt() {
+    queues.putLimit(newRate("slots", 100, 100));
+    queues.fillQueue("old", 1, 5, "slots");
+    queues.startWorkers("old", 5, 1, () -> ENDLESS_MILLIS);
+    script.scheduler.runForMillis(10_000);
+    Response response = queues.awaitCall(queues.createPut(newConcurrency("slots", 5)));
+    assertRefused(response, FailureCode.INVALID_ARGUMENT, "in use");
+
+    queues.configureQueue("old", 1);
+    queues.putLimit(newConcurrency("slots", 5));
+    queues.configureQueue("old", 1, "slots");
+    script.scheduler.runForMillis(5_000);
+
+    assertThat(queues.listLimits()).extracting(Limit::getInFlightCount).containsExactly(5);
+  }
+
+  @Test
   void refusesInvalidAndExcessiveLimits() {
     for (PutLimitRequest.Builder limit :
         List.of(
