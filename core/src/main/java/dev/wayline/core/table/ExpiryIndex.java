@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The deadlines of a root's rows, on its logical clock. The grants of a commit share one. */
 public final class ExpiryIndex {
-  /** Each value is the existence marker of a list. */
+  /** Each value is the sentinel of a list. */
   private final NavigableMap<Long, ResidentRow> listsByMillis = new TreeMap<>();
 
   private long nextMillis = Long.MAX_VALUE;
@@ -64,14 +64,13 @@ public final class ExpiryIndex {
       return;
     }
     removeRow(row);
-    ResidentRow existenceMarker =
-        listsByMillis.computeIfAbsent(millis, _ -> new ResidentRow(RowKey.MIN));
-    ResidentRow last = requireNonNullElse(existenceMarker.previous, existenceMarker);
+    ResidentRow sentinel = listsByMillis.computeIfAbsent(millis, _ -> new ResidentRow(RowKey.MIN));
+    ResidentRow last = requireNonNullElse(sentinel.previous, sentinel);
     row.expiryMillis = millis;
     row.previous = last;
-    row.next = existenceMarker;
+    row.next = sentinel;
     last.next = row;
-    existenceMarker.previous = row;
+    sentinel.previous = row;
     nextMillis = Math.min(nextMillis, millis);
     onNewExpiry.accept(millis);
   }
