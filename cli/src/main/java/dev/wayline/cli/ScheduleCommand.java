@@ -1,14 +1,18 @@
 package dev.wayline.cli;
 
+import static java.time.format.DateTimeFormatter.ISO_OFFSET_DATE_TIME;
+
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.BackfillScheduleRequest;
 import dev.wayline.api.v1.DeleteScheduleRequest;
 import dev.wayline.api.v1.ListSchedulesResponse;
 import dev.wayline.api.v1.PutScheduleRequest;
+import dev.wayline.api.v1.PutScheduleResponse;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Schedule;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +57,9 @@ final class ScheduleCommand extends ClientCommand {
             .setKey(Objects.requireNonNullElse(key, name))
             .setBody(ByteString.copyFromUtf8(body))
             .setRequestId(requestId.value);
-    printResult(sendRequest(Request.newBuilder().setPutSchedule(request)).getPutSchedule());
+    PutScheduleResponse result =
+        sendRequest(Request.newBuilder().setPutSchedule(request)).getPutSchedule();
+    printResult(result, () -> "next_time: " + formatTime(result.getNextTimeMs(), timeZone) + "\n");
   }
 
   @Command(name = "list", description = "Lists the schedules.")
@@ -71,7 +77,7 @@ final class ScheduleCommand extends ClientCommand {
                         schedule.getCron(),
                         schedule.getTimeZone(),
                         schedule.getQueue(),
-                        Instant.ofEpochMilli(schedule.getNextTimeMs()))));
+                        formatTime(schedule.getNextTimeMs(), schedule.getTimeZone()))));
   }
 
   @Command(name = "backfill", description = "Enqueues the past occurrences of a range of dates.")
@@ -102,5 +108,10 @@ final class ScheduleCommand extends ClientCommand {
     DeleteScheduleRequest.Builder request =
         DeleteScheduleRequest.newBuilder().setSchedule(name).setRequestId(requestId.value);
     printResult(sendRequest(Request.newBuilder().setDeleteSchedule(request)).getDeleteSchedule());
+  }
+
+  private static String formatTime(long epochMillis, String timeZone) {
+    return ISO_OFFSET_DATE_TIME.format(
+        Instant.ofEpochMilli(epochMillis).atZone(ZoneId.of(timeZone)));
   }
 }

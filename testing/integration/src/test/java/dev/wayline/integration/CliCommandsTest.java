@@ -27,6 +27,18 @@ class CliCommandsTest extends CliFixture {
   }
 
   @Test
+  void printsTheNextTimeOfAScheduleInItsTimeZone() throws Exception {
+    assertThat(
+            shell.runScript(
+                """
+                wayline schedule put yearly --cron '0 2 1 7 *' --time-zone Asia/Tokyo --queue plans
+                wayline schedule list
+                """))
+        .startsWith("next_time: ")
+        .containsPattern("(?s)07-01T02:00:00\\+09:00.*07-01T02:00:00\\+09:00");
+  }
+
+  @Test
   void transfersLargeStateThroughPipesWithProgress() throws Exception {
     shell.setVariable("WAYLINE_JAVA_OPTS", "-Dwayline.progress=true");
     shell.runScript(
