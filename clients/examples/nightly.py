@@ -1,4 +1,4 @@
-"""A nightly sales report: schedule once, extract, transform with checkpoints, fan in, report.
+"""A nightly sales report: schedule, plan, extract, transform with checkpoints, fan in, report.
 
 No handler deduplicates, so one lost or repeated step would change the report.
 """
@@ -38,10 +38,20 @@ def encode_json(value):
     return json.dumps(value, sort_keys=True).encode()
 
 
-def schedule_run(client, date):
-    """Each call is idempotent, so any number of schedulers may run this, and may crash in it."""
-    # The source database takes two queries at a time, however many workers there are.
-    client.get_queue("sales/extract").configure(max_in_flight=2)
+def configure_pipeline(client):
+    # The source database takes two queries at a time, from all queues that name this limit.
+    client.put_limit("sales-database", max_concurrent=2)
+    client.get_queue("sales/extract").configure(limits=["sales-database"])
+    client.put_schedule("sales", cron="0 2 * * *", time_zone="UTC", queue="sales/plan")
+
+
+def plan_run(client, task):
+    # The occurrence names the run, so a late or repeated attempt starts the same one.
+    start_run(client, task.attributes["wayline.occurrence"].partition("T")[0])
+
+
+def start_run(client, date):
+    """Each call is idempotent, so a worker may crash in this, and a backfill may repeat it."""
     group = client.get_group(format_name(date))
     group.create([wayline.FollowUp("sales/report", date.encode(), key=format_name(date, "report"))])
     client.get_queue("sales/extract").enqueue_batch(
@@ -55,7 +65,6 @@ def schedule_run(client, date):
         for region in REGIONS
     )
     group.close()
-    return group
 
 
 def extract_region(task, failing_region=None):
@@ -103,19 +112,17 @@ def write_report(client, task):
     return wayline.Completion(encode_json({"order_count": order_count, "revenue": revenue}))
 
 
-def start_workers(client, failing_region):
+def run_worker(client, failing_region):
+    worker = wayline.Worker(client, concurrency=6)
     handlers = {
+        "sales/plan": lambda task: plan_run(client, task),
         "sales/extract": lambda task: extract_region(task, failing_region),
         "sales/transform": transform_batch,
         "sales/report": lambda task: write_report(client, task),
     }
     for queue, handler in handlers.items():
-        threading.Thread(
-            target=client.get_queue(queue).run_worker,
-            args=[handler],
-            kwargs={"visibility": 5, "concurrency": 4},
-            daemon=True,
-        ).start()
+        worker.register_handler(queue, handler, visibility=5)
+    worker.run()
 
 
 def print_progress(run):
@@ -128,12 +135,14 @@ def print_progress(run):
             print(f"{message.key} is a dead letter; on {worker}: {error}", flush=True)
 
 
-def wait_for_report(client, group, date):
+def wait_for_report(client, date):
     while (report := client.read_state(format_name(date, "report"))) is None:
-        run = group.describe()
-        print_progress(run)
-        if run.status.reason:
-            raise SystemExit(f"the group {group.name} cannot finish: {run.status.reason}")
+        # The group exists once a worker has planned the run.
+        for group in client.list_groups(format_name(date)):
+            run = client.get_group(group.name).describe()
+            print_progress(run)
+            if run.status.reason:
+                raise SystemExit(f"the group {group.name} cannot finish: {run.status.reason}")
         time.sleep(1)
     return report.data.decode()
 
@@ -145,18 +154,27 @@ def main():
         nargs="?",
         choices=["all", "schedule", "work"],
         default="all",
-        help="`schedule` starts the run and waits for its report, and `work` runs only workers",
+        help="`schedule` backfills --date and waits for its report, and `work` runs only workers",
     )
-    parser.add_argument("--date", default=str(datetime.date.today()), help="names the run")
+    parser.add_argument(
+        "--date",
+        type=datetime.date.fromisoformat,
+        default=datetime.datetime.now(datetime.timezone.utc).date() - datetime.timedelta(days=1),
+        help="a past date; default: yesterday",
+    )
     parser.add_argument("--failing-region", choices=REGIONS, help="gives the workers a bug")
     arguments = parser.parse_args()
     client = wayline.Client()
-    if arguments.role != "schedule":
-        start_workers(client, arguments.failing_region)
     if arguments.role == "work":
-        threading.Event().wait()
-    group = schedule_run(client, arguments.date)
-    print(wait_for_report(client, group, arguments.date))
+        run_worker(client, arguments.failing_region)
+        return
+    configure_pipeline(client)
+    if client.backfill_schedule("sales", arguments.date, arguments.date) == 0:
+        parser.error(f"--date is {arguments.date}, whose run at 02:00 UTC is not due yet")
+    if arguments.role == "all":
+        worker_arguments = [client, arguments.failing_region]
+        threading.Thread(target=run_worker, args=worker_arguments, daemon=True).start()
+    print(wait_for_report(client, arguments.date))
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ import wayline
 
 SCRIPT = REPOSITORY / "clients/examples/nightly.py"
 EXAMPLE = runpy.run_path(str(SCRIPT))
-DATE = "2030-01-01"
+DATE = "2024-01-01"
 TASK_COUNT = len(EXAMPLE["REGIONS"]) * (1 + len(EXAMPLE["BATCH_OFFSETS"]))
 
 
@@ -64,7 +64,9 @@ def test_report_is_exact_while_workers_and_servers_are_killed(tmp_path, layout):
         client = stack.enter_context(wayline.Client(cluster.endpoints, timeout=120))
         output = stack.enter_context(worker_log.open("a"))
         schedulers = [stack.enter_context(start_example(cluster, "schedule")) for _ in range(2)]
-        group = EXAMPLE["schedule_run"](client, DATE)
+        # The two backfills each start the same run again.
+        EXAMPLE["start_run"](client, DATE)
+        group = client.get_group(f"sales/{DATE}")
 
         for endpoint in [None, *cluster.endpoints[:2]]:
             min_count = group.get_status().done_count + len(EXAMPLE["REGIONS"]) + 1
@@ -79,10 +81,10 @@ def test_report_is_exact_while_workers_and_servers_are_killed(tmp_path, layout):
 
         for scheduler in schedulers:
             assert read_report(scheduler) == compute_expected_report()
-        # A scheduler that starts after the end adds nothing either.
-        EXAMPLE["schedule_run"](client, DATE)
+        # A start after the end adds nothing either.
+        EXAMPLE["start_run"](client, DATE)
         assert group.get_status() == wayline.GroupStatus("finished", 0, TASK_COUNT, 0, 0)
-        assert client.get_queue("sales/report").get_status().ready_count == 0
+        assert not client.get_queue("sales/report").list_messages(key=f"sales/{DATE}/report")
         assert client.read_state(f"sales/{DATE}/report").version == 1
         assert "resumes at order" in worker_log.read_text()
 
@@ -101,7 +103,7 @@ def test_poison_task_is_found_and_redriven_while_servers_are_killed(tmp_path, la
             assert "unknown column" in line
             queue.pause("west has a new column")
             cluster.signal_server(cluster.endpoints[0], signal.SIGKILL)
-            (run,) = client.list_groups("sales/", state="closed")
+            (run,) = client.list_groups(f"sales/{DATE}", state="closed")
             client.get_group(run.name).redrive()
             cluster.signal_server(cluster.endpoints[1], signal.SIGKILL)
             wait_until(lambda: queue.list_messages(key=f"sales/{DATE}/west"), 120)
