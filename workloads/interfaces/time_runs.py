@@ -6,13 +6,16 @@ and the CLI include their start-up.
 """
 
 import contextlib
+import datetime
 import itertools
 import os
+import shlex
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import wayline
@@ -20,6 +23,8 @@ from dev_cluster import LAUNCHER, REPOSITORY, create_environment, start_dev_clus
 
 ROUND_COUNT = 3
 BATCH_SIZE = 1000
+MAX_LIMIT_COUNT = 256
+MAX_SCHEDULE_COUNT = 1000
 
 
 def list_operations(client):
@@ -81,6 +86,37 @@ def list_operations(client):
             "group redrive large",
         ),
         (
+            "put limit",
+            "put_limit {limit: '0' max_concurrent: 1}",
+            "PUT limits?limit=0&max_concurrent=2",
+            lambda: client.put_limit("0", max_concurrent=3),
+            "limit put 0 --max-concurrent 4",
+        ),
+        ("list limits", "list_limits {}", "GET limits", client.list_limits, "limit list"),
+        (
+            "put schedule",
+            "put_schedule {schedule: '0' cron: '0 1 * * *' time_zone: 'UTC' queue: 'q' key: 'k'}",
+            "PUT schedules?schedule=0&cron=0+2+*+*+*&time_zone=UTC&queue=q&key=k",
+            lambda: put_schedule(client, "0"),
+            "schedule put 0 --cron '0 4 * * *' --time-zone UTC --queue q",
+        ),
+        (
+            "list schedules",
+            "list_schedules {}",
+            "GET schedules",
+            client.list_schedules,
+            "schedule list",
+        ),
+        (
+            "backfill a year",
+            "backfill_schedule {schedule: '0' first_date: '2024-01-01' last_date: '2024-12-31'}",
+            "POST schedules/backfill?schedule=0&first_date=2024-01-01&last_date=2024-12-31",
+            lambda: client.backfill_schedule(
+                "0", datetime.date(2024, 1, 1), datetime.date(2024, 12, 31)
+            ),
+            "schedule backfill 0 --first-date 2024-01-01 --last-date 2024-12-31",
+        ),
+        (
             "cluster status",
             "get_cluster_status {}",
             "GET cluster",
@@ -114,6 +150,19 @@ def create_messages(client, count):
         dead.nack(messages, error="invalid row")
 
 
+def put_schedule(client, name):
+    client.put_schedule(name, cron="0 3 * * *", time_zone="UTC", queue="q")
+
+
+def create_limits_and_schedules(client, count):
+    """Creates `count` of each, or as many as a bucket can have."""
+    with ThreadPoolExecutor(50) as threads:
+        names = [str(index) for index in range(min(count, MAX_SCHEDULE_COUNT))]
+        list(threads.map(lambda name: put_schedule(client, name), names))
+        names = names[:MAX_LIMIT_COUNT]
+        list(threads.map(lambda name: client.put_limit(name, max_concurrent=9), names))
+
+
 def measure_seconds(call):
     started_at = time.perf_counter()
     call()
@@ -134,7 +183,7 @@ def time_operations(endpoints, client, java):
             send_line(java, request),
             measure_seconds(lambda: run_command(*curl)),
             measure_seconds(call),
-            measure_seconds(lambda: run_command(LAUNCHER, *arguments.split())),
+            measure_seconds(lambda: run_command(LAUNCHER, *shlex.split(arguments))),
         ]
 
     for label, *operation in list_operations(client):
@@ -177,6 +226,7 @@ def main():
         java = stack.enter_context(subprocess.Popen(command, **pipes))
         send_line(java, count)
         create_messages(client, count)
+        create_limits_and_schedules(client, count)
         print(f"| {layout}, {count}: median (worst) in ms | Java | HTTP | Python | CLI |")
         print("|---|--:|--:|--:|--:|")
         time_operations(endpoints, client, java)
