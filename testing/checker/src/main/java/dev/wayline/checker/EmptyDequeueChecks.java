@@ -5,17 +5,15 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.wayline.api.v1.Request.OperationCase;
 import dev.wayline.checker.proto.Violation.Check;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Checks that no dequeue is empty while a message is ready for its first delivery. With {@code
  * has_withheld_messages}, that may be a task, or any message of a queue with {@code max_in_flight}
- * or a pause.
+ * or during a pause.
  */
 final class EmptyDequeueChecks {
   private EmptyDequeueChecks() {}
@@ -26,10 +24,7 @@ final class EmptyDequeueChecks {
             .map(configuration -> configuration.request.getConfigureQueue())
             .filter(configuration -> configuration.getSettings().getMaxInFlight() > 0)
             .map(configuration -> configuration.getQueue())
-            .collect(Collectors.toCollection(HashSet::new));
-    history
-        .listRequests(OperationCase.PAUSE_QUEUE)
-        .forEach(pause -> limitedQueues.add(pause.request.getPauseQueue().getQueue()));
+            .collect(toSet());
     Set<RecordedRequest> deliveringRequests =
         history.messagesByBodyId.values().stream()
             .flatMap(message -> message.receipts.stream())
@@ -41,6 +36,7 @@ final class EmptyDequeueChecks {
             .filter(dequeue -> !dequeue.hasUnknownOutcome && !deliveringRequests.contains(dequeue))
             .filter(dequeue -> !dequeue.isCancelled)
             .filter(dequeue -> !dequeue.response.getDequeue().hasHintPartition())
+            .filter(dequeue -> !(isFlagged(dequeue) && mayBePaused(history, dequeue)))
             .toList();
     List<RecordedRequest> unknownDequeues = history.listUnknownDequeues();
     Predicate<RecordedMessage> mayBeWithheld =
@@ -89,6 +85,19 @@ final class EmptyDequeueChecks {
                 .formatted(queue, dequeue.confirmationMicros));
       }
     }
+  }
+
+  /** Returns whether a pause began before the reply, and no resume came between it and the call. */
+  private static boolean mayBePaused(PipelineHistory history, RecordedRequest dequeue) {
+    String queue = dequeue.request.getDequeue().getQueue();
+    List<RecordedRequest> resumes =
+        history.listRequests(OperationCase.RESUME_QUEUE).stream()
+            .filter(resume -> resume.request.getResumeQueue().getQueue().equals(queue))
+            .filter(resume -> resume.precedes(dequeue))
+            .toList();
+    return history.listRequests(OperationCase.PAUSE_QUEUE).stream()
+        .filter(pause -> pause.request.getPauseQueue().getQueue().equals(queue))
+        .anyMatch(pause -> !dequeue.precedes(pause) && resumes.stream().noneMatch(pause::precedes));
   }
 
   private static boolean isFlagged(RecordedRequest dequeue) {

@@ -264,6 +264,19 @@ final class PipelineCheckerTest {
   }
 
   @Test
+  void findsAFlaggedDequeueAfterAResume() {
+    recordCall(
+        Request.newBuilder().setPauseQueue(PauseQueueRequest.newBuilder().setQueue(QUEUE)),
+        Response.newBuilder());
+    recordEmptyDequeue(/* hasWithheldMessages= */ true);
+    recordCall(
+        Request.newBuilder().setResumeQueue(ResumeQueueRequest.newBuilder().setQueue(QUEUE)),
+        Response.newBuilder());
+    assertOnlyViolation(
+        Check.UNEXPLAINED_EFFECT, () -> recordEmptyDequeue(/* hasWithheldMessages= */ true));
+  }
+
+  @Test
   void findsAGroupPageThatLacksAGroupOrRepeatsOne() {
     var creation =
         CreateGroupRequest.newBuilder().setGroup(GROUP).addFailureFollowUps(FollowUp.newBuilder());
