@@ -3,15 +3,19 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.NodeConfig;
 import dev.wayline.simulator.model.StoreRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,10 +28,22 @@ final class DelayedBacklogTest {
 
   private static final int BODY_BYTES = 400;
 
+  /** The count differs between seeds by a factor of three. */
   @ParameterizedTest
   @EnumSource
   void drainNeedsNoReadForEachMessage(Layout layout) {
-    ScriptedCluster script = new ScriptedCluster(layout);
+    long[] readCounts =
+        LongStream.rangeClosed(1, 7).map(seed -> countDrainReads(layout, seed)).toArray();
+
+    assertThat(Quantiles.median().compute(readCounts))
+        .as("the median of %s", Arrays.toString(readCounts))
+        .isLessThan(MESSAGE_COUNT / 10.0);
+  }
+
+  private static long countDrainReads(Layout layout, long seed) {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            Simulations.createSimulation(seed, layout, 3, NodeConfig.DEFAULT_SHARD_COUNT, _ -> {}));
     Set<ByteString> bodies = enqueueMessages(script);
     List<String> readNames = new ArrayList<>();
     script.cluster.setStoreRequestFilter(
@@ -38,7 +54,7 @@ final class DelayedBacklogTest {
 
     // Each entry of a commit log can need one read of the rollback marker.
     long entryCount = script.cluster.sumCounter(Counter.LOG_ENTRIES) - earlierEntryCount;
-    assertThat(readNames.size() - entryCount).isLessThan(MESSAGE_COUNT / 10);
+    return readNames.size() - entryCount;
   }
 
   /** The queue grows meanwhile, so most messages move to other partitions before they are due. */

@@ -27,8 +27,13 @@ final class Simulations {
 
   static Simulation createSimulation(
       Layout layout, int serverCount, int shardCount, Consumer<Cluster> prepareCluster) {
+    return createSimulation(/* seed= */ 1, layout, serverCount, shardCount, prepareCluster);
+  }
+
+  static Simulation createSimulation(
+      long seed, Layout layout, int serverCount, int shardCount, Consumer<Cluster> prepareCluster) {
     return new Simulation(
-        new VirtualScheduler(new RandomSource(1), null, null),
+        new VirtualScheduler(new RandomSource(seed), null, null),
         new Scenario(
             layout,
             serverCount,
