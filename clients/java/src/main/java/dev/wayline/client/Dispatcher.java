@@ -28,9 +28,6 @@ final class Dispatcher {
 
   private static final String CLOSED_MESSAGE = "the client is closed";
 
-  /** A client with one worker has at most a call and a renewal open. */
-  static final int MIN_OPEN_CALLS_FOR_STANDBY = 3;
-
   private static final int MEAN_MAINTENANCE_TICKS = 16;
   private static final int MAX_SEARCH_DOUBLINGS = 5;
   private static final long COLD_START_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -58,6 +55,7 @@ final class Dispatcher {
 
   private final Set<RetryingCall> waitingForConnection = new LinkedHashSet<>();
   private final Set<RetryingCall> waitingForRetry = new HashSet<>();
+  private final ConcurrencyMeter concurrency = new ConcurrencyMeter();
   private final String idPrefix;
   private final AtomicLong idCounter = new AtomicLong();
   private final Future<?> ticker;
@@ -68,7 +66,6 @@ final class Dispatcher {
   private int lastUsedIndex;
   private int candidateCount;
   private int ticksUntilCandidate;
-  private int peakOpenCallCount;
   private int ticksUntilMaintenance = drawMaintenanceTicks();
   private volatile boolean closed;
 
@@ -139,7 +136,7 @@ final class Dispatcher {
         call.isRouted = !connection.equals(usual);
       }
       connection.sendAttempt(call, ++lastCallId);
-      peakOpenCallCount = Math.max(peakOpenCallCount, countConcurrentCallers());
+      concurrency.recordOpenCalls(countConcurrentCallers());
     } else if (call.isExpired(nowNanos)) {
       call.abandonCall(
           connection != null
@@ -302,14 +299,15 @@ final class Dispatcher {
 
   private void runTick() {
     long nowNanos = System.nanoTime();
+    concurrency.endTick(countConcurrentCallers());
     connections.forEach(connection -> connection.checkTimeouts(nowNanos));
     closeIdleConnections(nowNanos);
     searchForServer(nowNanos);
     compareLinks();
-    router.runTick(peakOpenCallCount, nowNanos);
+    router.runTick(concurrency.getPeakCount(), nowNanos);
     if (--ticksUntilMaintenance == 0) {
       maintainConnections(nowNanos);
-      peakOpenCallCount = countConcurrentCallers();
+      concurrency.resetPeak();
       ticksUntilMaintenance = drawMaintenanceTicks();
     }
     dispatchWaiting();
@@ -322,7 +320,7 @@ final class Dispatcher {
       usedIndex++;
     }
     if (usedIndex < lastUsedIndex
-        && peakOpenCallCount < MIN_OPEN_CALLS_FOR_STANDBY
+        && concurrency.getPeakCount() < ConcurrencyMeter.MIN_BUSY_CALL_COUNT
         && !router.isActive()) {
       endpoints.get(lastUsedIndex).skipIdleTimeout(nowNanos);
     }
@@ -340,7 +338,7 @@ final class Dispatcher {
    * are then less likely to be load balancers.
    */
   private void searchForServer(long nowNanos) {
-    boolean hasCalls = peakOpenCallCount > 0 || !waitingForConnection.isEmpty();
+    boolean hasCalls = concurrency.getPeakCount() > 0 || !waitingForConnection.isEmpty();
     if (!hasCalls || hasUnsuspectedEndpoint()) {
       candidateCount = 0;
     } else if (--ticksUntilCandidate > 0
@@ -389,8 +387,9 @@ final class Dispatcher {
     if (connections.stream().noneMatch(Connection::isReady) && hasUnsuspectedEndpoint()) {
       return;
     }
+    int peakCount = concurrency.getPeakCount();
     int neededCount =
-        peakOpenCallCount >= MIN_OPEN_CALLS_FOR_STANDBY ? 2 : Math.min(1, peakOpenCallCount);
+        peakCount >= ConcurrencyMeter.MIN_BUSY_CALL_COUNT ? 2 : Math.min(1, peakCount);
     for (int index = 0; index < endpoints.size() && neededCount > 0; index++) {
       Endpoint endpoint = endpoints.get(index);
       if (endpoint.isReconnectionDeferred(nowNanos) && !isClusterCold(nowNanos)) {

@@ -40,7 +40,7 @@ final class OwnerRouter {
     minOpenCallCount =
         dispatcher.options.connectsToAllEndpoints
             ? 0
-            : Math.max(Dispatcher.MIN_OPEN_CALLS_FOR_STANDBY, endpoints.size());
+            : Math.max(ConcurrencyMeter.MIN_BUSY_CALL_COUNT, endpoints.size());
     remainingActiveTicks = minOpenCallCount == 0 ? ACTIVE_TICKS : 0;
   }
 
