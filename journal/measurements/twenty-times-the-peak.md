@@ -1,0 +1,12 @@
+# Twenty times the peak, on release 0.5.0
+
+- Date: 2027-01-10
+- Summary: Questions for separate machines; the runs have not been made yet.
+
+## The questions
+
+[Twelve servers](ten-times-the-peak.md) saturated at 74,000 cycles/s, while the network's tunnel and steal time took 44% of each machine. One machine has neither, nor the cores for 12 servers and their generators.
+
+1. Does the tunnel's time follow packets or bytes, and are they the clients', the peers' or the store's?
+2. Which work of a server grows between 3 servers and 12, and between a steady load and a backlog?
+3. Does [the rule for a slower machine](../decisions/growing-clusters.md#a-slower-machine) shorten a recovery, against the older rule on the same machines?
