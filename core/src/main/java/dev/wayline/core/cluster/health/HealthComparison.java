@@ -26,7 +26,11 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
   private static final long SLOW_STORE_MILLIS = 250;
 
   private static final long LAG_MARGIN_MILLIS = 20;
-  private static final long LATENCY_MARGIN_MILLIS = 50;
+  private static final long STORE_MARGIN_MILLIS = 50;
+
+  /** Below this, the moves away and back delay more calls than the round trips do. */
+  private static final long ROUND_TRIP_MARGIN_MILLIS = 100;
+
   private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
   private static final long COMMAND_MARGIN = 500;
 
@@ -110,12 +114,15 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
     long peerRoundTripMillis = getPeerMedian(Health::getRoundTripMs);
     // With one peer, a round trip does not show which end is slow.
     if (peers.size() > 1
-        && own.getRoundTripMs() > 2 * peerRoundTripMillis + LATENCY_MARGIN_MILLIS) {
+        && own.getRoundTripMs() > 2 * peerRoundTripMillis + ROUND_TRIP_MARGIN_MILLIS) {
       return describeExcess("round trip", own.getRoundTripMs(), peerRoundTripMillis);
     }
-    long peerStoreMicros = getPeerMedian(Health::getStoreLatencyUs);
+    // A log has one prefix, so a slow endpoint delays some servers and not the median one.
+    long peerStoreMicros =
+        Medians.computeUpperQuartile(
+            peers.stream().mapToLong(peer -> peer.getHealth().getStoreLatencyUs()));
     // A write's result waits for its loop too.
-    long marginMillis = LATENCY_MARGIN_MILLIS + own.getLoopLagMs();
+    long marginMillis = STORE_MARGIN_MILLIS + own.getLoopLagMs();
     if (peerStoreMicros > 0
         && peerStoreMicros < 1000 * SLOW_STORE_MILLIS
         && own.getStoreLatencyUs() > 2 * peerStoreMicros + 1000 * marginMillis) {

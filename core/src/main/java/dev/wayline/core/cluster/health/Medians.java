@@ -8,7 +8,16 @@ final class Medians {
 
   /** Returns the lower median, or 0 if there are no values. */
   static long computeMedian(LongStream values) {
+    return computeQuartile(values, 2);
+  }
+
+  /** Equals {@link #computeMedian} for up to three values. */
+  static long computeUpperQuartile(LongStream values) {
+    return computeQuartile(values, 3);
+  }
+
+  private static long computeQuartile(LongStream values, int quartile) {
     long[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) * quartile / 4];
   }
 }

@@ -117,6 +117,38 @@ final class WeightControllerTest {
     assertThat(controller.getWeight()).isEqualTo(expectedWeight);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "only this server is slow,                   0, 0",
+    "one peer has a slow link too,               1, 0",
+    "the logs of a third are on a slow endpoint, 4, 8"
+  })
+  void storeLatencyMovesNoRootsIfManyPeersShareIt(
+      String description, int slowPeerCount, int expectedWeight) {
+    joinIdleCluster();
+    Heartbeat slowPeer = createPeer(BUSY.toBuilder().setStoreLatencyUs(350_000).build());
+    Heartbeat peer = createPeer(BUSY.toBuilder().setStoreLatencyUs(140_000).build());
+    List<Heartbeat> peers = new ArrayList<>(Collections.nCopies(11 - slowPeerCount, peer));
+    peers.addAll(Collections.nCopies(slowPeerCount, slowPeer));
+
+    runSeconds(2, BUSY.toBuilder().setStoreLatencyUs(500_000).build(), peers);
+
+    assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 8", "270, 0"})
+  void roundTripMovesRootsOnlyIfItCostsMoreThanTheMoves(int roundTripMillis, int expectedWeight) {
+    joinIdleCluster();
+
+    runSeconds(
+        2,
+        BUSY.toBuilder().setRoundTripMs(roundTripMillis).build(),
+        createPeers(BUSY.toBuilder().setRoundTripMs(20).build()));
+
+    assertThat(controller.getWeight()).isEqualTo(expectedWeight);
+  }
+
   @Test
   void weightReturnsOnlyWithoutDelayAndAfterTheBackoff() {
     joinIdleCluster();
