@@ -10,3 +10,9 @@
 1. Does the tunnel's time follow packets or bytes, and are they the clients', the peers' or the store's?
 2. Which work of a server grows between 3 servers and 12, and between a steady load and a backlog?
 3. Does [the rule for a slower machine](../decisions/growing-clusters.md#a-slower-machine) shorten a recovery, against the older rule on the same machines?
+
+A second set of machines:
+
+4. Does the default shard count now hold the rate of `--shards 192`, and does a bucket grow from 3 servers to 24 and back under load?
+5. Does a second optimizing compiler thread shorten the cold start? Does less read-ahead after a move shorten a recovery? Half of the servers of one run get each change.
+6. Does goodput hold at twice the capacity with a larger heap?
