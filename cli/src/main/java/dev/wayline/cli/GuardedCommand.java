@@ -182,7 +182,10 @@ final class GuardedCommand implements AutoCloseable {
   @Override
   public void close() {
     deadlines.close();
-    watchdog.onExit().join();
+    // After the exit, onExit would wait for any process that has reused the ID.
+    if (watchdog.isAlive()) {
+      watchdog.onExit().join();
+    }
   }
 
   private List<String> createReaperCommand(Invocation invocation, boolean sharesTerminal)

@@ -131,7 +131,8 @@ final class ChildProcess {
   /** Sends SIGKILL and waits for the exit. */
   synchronized void killProcess() {
     sendKill();
-    if (process != null) {
+    // After the exit, onExit would wait for any process that has reused the ID.
+    if (process != null && process.isAlive()) {
       process.onExit().join();
     }
     resumeProcess();
