@@ -9,7 +9,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a server's health with that of the peers that have roots. CPU time says nothing about
+ * Compares a server's health with that of the peers that have roots. CPU time says little about
  * capacity, because batches shrink with the load. Queueing delay shows that a server is saturated,
  * and its throughput then is its capacity. See journal/decisions/weights-by-delay.md.
  */
@@ -33,6 +33,7 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
 
   private static final long WRITTEN_MARGIN_BYTES = 256 << 10;
   private static final long COMMAND_MARGIN = 500;
+  private static final long HALF_CPU_PERCENT = 55;
 
   /** For each loop and tick. A server whose code is not compiled yet carries three times this. */
   private static final long BUSY_COMMAND_COUNT = 100;
@@ -50,6 +51,18 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
   boolean arePeersSaturated() {
     return peers.stream().mapToLong(peer -> getDelayMillis(peer.getHealth())).sum()
         > SATURATED_DELAY_MILLIS * peers.size();
+  }
+
+  /** Idle time understates the spare capacity, so half a server of it counts as enough. */
+  boolean doPeersLackCapacity() {
+    return arePeersSaturated()
+        || peers.stream().mapToLong(peer -> 100 - peer.getHealth().getCpuPercent()).sum()
+            < HALF_CPU_PERCENT;
+  }
+
+  /** For a saturated server: whether something else than its own work makes it slow. */
+  boolean isDeniedCpuTime() {
+    return own.getCpuPercent() <= HALF_CPU_PERCENT;
   }
 
   /** Admission keeps a saturated server's loops prompt, so lag means that the machines stall. */

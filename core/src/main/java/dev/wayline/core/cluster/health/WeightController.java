@@ -39,6 +39,12 @@ public final class WeightController {
   /** Outlasts the delay that the departure of this server's predecessor causes. */
   private static final int NEEDED_TICK_COUNT = 10;
 
+  /** After the peers have lacked capacity for this long, the cluster is full. */
+  private static final int FULL_TICK_COUNT = 25;
+
+  /** Outlasts a compilation, a concurrent collection or a large value on one core. */
+  private static final int MAX_FULL_EXTENSION_TICK_COUNT = 50;
+
   private static final int FAULTY_BACKOFF_TICK_COUNT = 25;
   private static final int SLOWER_BACKOFF_TICK_COUNT = 150;
   private static final int MAX_BACKOFF_TICK_COUNT = 1500;
@@ -68,6 +74,7 @@ public final class WeightController {
   private int neededTickCount;
   private int faultyTickCount;
   private int slowerTickCount;
+  private int fullTickCount;
   private long healthyTickCount;
   private boolean hasRisen = true;
   private int backoffTickCount;
@@ -197,7 +204,9 @@ public final class WeightController {
   private void adjustWeight(HealthComparison comparison, List<Heartbeat> owners) {
     String fault = comparison.findFault(weight);
     faultyTickCount = fault == null ? 0 : faultyTickCount + 1;
-    boolean mayLower = tickCount > COLD_TICK_COUNT && !arePausesGeneral;
+    countFullTick(comparison, fault == null && !comparison.isSlowerThanPeers());
+    boolean mayLower =
+        tickCount > COLD_TICK_COUNT && !arePausesGeneral && fullTickCount <= FULL_TICK_COUNT;
     boolean mayGiveUp = mayLower && hasFewMoves(owners);
     // After a decrease, the delay is still that of the backlog.
     int slowerStep =
@@ -216,6 +225,19 @@ public final class WeightController {
       raiseWeight();
     }
     slowerTickCount = Math.min(slowerTickCount, SLOWER_TICK_COUNT);
+  }
+
+  /**
+   * In a full cluster, a decrease only saturates the next server. The peers seem to have capacity
+   * as soon as this server is slow for a moment, because their work then waits for it.
+   */
+  private void countFullTick(HealthComparison comparison, boolean isHealthy) {
+    int step = !isHealthy && comparison.isDeniedCpuTime() ? -FAR_SLOWER_STEP : -1;
+    if (isHealthy && comparison.doPeersLackCapacity()) {
+      step = 1;
+    }
+    int maxCount = 2 * weight > FULL_WEIGHT ? FULL_TICK_COUNT + MAX_FULL_EXTENSION_TICK_COUNT : 0;
+    fullTickCount = Math.clamp(fullTickCount + step, 0, maxCount);
   }
 
   /**

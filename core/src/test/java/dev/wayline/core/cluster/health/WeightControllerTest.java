@@ -302,6 +302,53 @@ final class WeightControllerTest {
   }
 
   @Test
+  void briefSlownessInAGeneralOverloadKeepsTheWeight() {
+    joinIdleCluster();
+    runSeconds(20, SATURATED, createPeers(SATURATED));
+
+    // The peers' delay ends at once, because their work waits for this server.
+    runSeconds(2, createHealth(255, 0, 400), createPeers(BUSY));
+
+    assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "the peers could not take its roots,   2, 85, 100,  8, 8",
+    "the slowness lasts,                   2, 85, 100, 11, 4",
+    "it is denied CPU time,                2, 85,  25,  3, 4",
+    "the peers have spare CPU time,        2, 60, 100,  1, 4",
+    "many peers have enough together,     11, 85, 100,  1, 4"
+  })
+  void decreaseInANearlyFullClusterNeedsLongerEvidence(
+      String description,
+      int peerCount,
+      int peerCpuPercent,
+      int ownCpuPercent,
+      int secondCount,
+      int expectedWeight) {
+    joinIdleCluster();
+    Health peerHealth = BUSY.toBuilder().setCpuPercent(peerCpuPercent).build();
+    List<Heartbeat> peers = Collections.nCopies(peerCount, createPeer(peerHealth));
+    runSeconds(20, peerHealth, peers);
+
+    Health slow = createHealth(20, 300, 1000).toBuilder().setCpuPercent(ownCpuPercent).build();
+    runSeconds(secondCount, slow, peers);
+
+    assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+  }
+
+  @Test
+  void lastingFaultInAGeneralOverloadGivesUpAllRoots() {
+    joinIdleCluster();
+    runSeconds(60, SATURATED, createPeers(SATURATED));
+
+    runSeconds(4, createHealth(1500, 0, 100), createPeers(createHealth(10, 300, 2000)));
+
+    assertThat(controller.getWeight()).isZero();
+  }
+
+  @Test
   void clientsLeaveAnIdleServerAtOnce() {
     joinIdleCluster();
     controller.startLeaving(8, createPeers(IDLE));
