@@ -6,12 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed parts for one destination. At most one relay is open, and each starts with the
- * oldest part, as {@link RelayRules} requires.
+ * The committed parts for one destination. Each relay starts with the oldest part, as {@link
+ * RelayRules} requires. So a second open relay repeats the parts of the first.
  */
 final class RelayQueue {
   static final int MAX_RELAY_BYTES = 4 << 20;
@@ -19,11 +20,14 @@ final class RelayQueue {
   /** The destination may write an object for each message, and accepts all or none of them. */
   static final int MAX_RELAY_MESSAGE_COUNT = Limits.MAX_BATCH_COUNT;
 
+  /** Limits the bytes that two open relays send twice. */
+  private static final int MAX_OVERLAP_BYTES = 256 << 10;
+
   final Destination destination;
   boolean isAwaitingTurn;
 
   private final Queue<OutgoingPart> parts = new ArrayDeque<>(4);
-  private int sentCount;
+  private int openRelayCount;
   private boolean isUrgent;
 
   record Destination(RootId root, long channel) {
@@ -55,13 +59,29 @@ final class RelayQueue {
     isUrgent |= part.header.getIsMove();
   }
 
+  /** Returns whether it has neither a part nor an open relay. */
   boolean isEmpty() {
-    return parts.isEmpty();
+    return parts.isEmpty() && openRelayCount == 0;
   }
 
   /** Returns whether there are parts, and no open relay. */
   boolean isReady() {
-    return sentCount == 0 && !parts.isEmpty();
+    return openRelayCount == 0 && !parts.isEmpty();
+  }
+
+  /** Returns whether a few moves wait behind an open relay of moves, which takes 1.5 writes. */
+  boolean canOverlap() {
+    if (openRelayCount != 1 || !isUrgent) {
+      return false;
+    }
+    int byteCount = 0;
+    for (OutgoingPart part : parts) {
+      byteCount += part.byteCount;
+      if (!part.header.getIsMove() || byteCount > MAX_OVERLAP_BYTES) {
+        return false;
+      }
+    }
+    return !parts.isEmpty();
   }
 
   /**
@@ -76,7 +96,7 @@ final class RelayQueue {
     return parts.stream().anyMatch(isMatch);
   }
 
-  /** Returns the parts to relay until the destination confirms them. The queue must be ready. */
+  /** Returns the parts to relay until the destination confirms them. There must be a part. */
   List<OutgoingPart> startRelay() {
     List<OutgoingPart> sentParts = new ArrayList<>();
     int byteCount = 0;
@@ -89,15 +109,22 @@ final class RelayQueue {
       byteCount += part.byteCount;
       messageCount += part.header.getMessageCount();
     }
-    sentCount = sentParts.size();
-    isUrgent = sentCount < parts.size();
+    openRelayCount++;
+    isUrgent = sentParts.size() < parts.size();
     return sentParts;
   }
 
-  /** Drops the parts of the open relay. */
-  void confirmRelay() {
-    for (; sentCount > 0; sentCount--) {
-      parts.remove();
+  boolean isConfirmed(OutgoingPart part) {
+    return parts.isEmpty() || part.number < parts.element().number;
+  }
+
+  /** Ends an open relay, and drops those of its parts that the other has not confirmed. */
+  void confirmRelay(List<OutgoingPart> sentParts, Consumer<OutgoingPart> onConfirmed) {
+    for (OutgoingPart part : sentParts) {
+      if (!isConfirmed(part)) {
+        onConfirmed.accept(parts.remove());
+      }
     }
+    openRelayCount--;
   }
 }

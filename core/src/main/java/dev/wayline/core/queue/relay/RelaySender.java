@@ -93,6 +93,10 @@ final class RelaySender {
 
   private void pollQueue(RelayQueue queue, boolean hasTurn) {
     if (!queue.isReady()) {
+      // A shard's log confirms sooner, and its moves are too small to be worth a command each.
+      if (queue.destination.root().kind() != RootRef.Kind.SHARD && queue.canOverlap()) {
+        new Relay(queue).start();
+      }
       return;
     }
     if ((hasTurn || queue.isUrgent()) && !hasPartsInSharedChannel(queue.destination)) {
@@ -122,7 +126,7 @@ final class RelaySender {
     return directory.getRoutes(part.header.getQueue());
   }
 
-  /** The open relay of one queue. */
+  /** An open relay of one queue. */
   private final class Relay {
     private final RelayQueue queue;
     private final RootId destination;
@@ -152,6 +156,12 @@ final class RelaySender {
 
     /** Each attempt reserves its memory anew, so that the waiting relays take turns. */
     private void startAttempt() {
+      // The rows of confirmed parts are gone.
+      parts.removeIf(queue::isConfirmed);
+      if (parts.isEmpty()) {
+        finish();
+        return;
+      }
       if (byteCount > MAX_UNRESERVED_RELAY_BYTES && !tryReserveMemory()) {
         failureCount = 0;
         scheduleAttempt();
@@ -210,8 +220,11 @@ final class RelaySender {
       }
       releaseMemory.run();
       reply.getQueuesList().forEach(directory::updateQueue);
-      parts.forEach(onConfirmed);
-      queue.confirmRelay();
+      finish();
+    }
+
+    private void finish() {
+      queue.confirmRelay(parts, onConfirmed);
       if (destination.kind() != RootRef.Kind.SHARD) {
         openQueueRelayCount--;
         if (!deferredRelays.isEmpty()) {
@@ -219,7 +232,7 @@ final class RelaySender {
         }
       }
       if (queue.isEmpty()) {
-        queues.remove(queue.destination);
+        queues.remove(queue.destination, queue);
       } else {
         pollQueue(queue, /* hasTurn= */ false);
       }

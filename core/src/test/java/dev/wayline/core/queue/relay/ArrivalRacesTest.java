@@ -14,6 +14,7 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.queue.partition.EnqueueRules;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,8 @@ class ArrivalRacesTest {
 
   private final RelayQueue source =
       new RelayQueue(new RelayQueue.Destination(RootId.forShard(0), 0));
+
+  private List<OutgoingPart> lastSentParts = List.of();
 
   @Test
   void lateCopyOfARelayAddsNothingToItsSuccessor() {
@@ -63,15 +66,37 @@ class ArrivalRacesTest {
     assertThat(startRelay()).containsExactly(1L);
     addPart(2, 10, 1, false);
     assertThat(source.isReady()).isFalse();
-    source.confirmRelay();
+    source.confirmRelay(lastSentParts, _ -> {});
     assertThat(source.isReady()).isTrue();
     assertThat(source.isUrgent()).isFalse();
     // A move ends the wait for a turn, but does not overtake the follow-up.
     addPart(3, 10, 1, true);
     assertThat(source.isUrgent()).isTrue();
     assertThat(startRelay()).containsExactly(2L, 3L);
-    source.confirmRelay();
+    source.confirmRelay(lastSentParts, _ -> {});
     assertThat(source.isEmpty()).isTrue();
+  }
+
+  @Test
+  void secondRelayOfMovesRepeatsTheFirstAndEachPartIsConfirmedOnce() {
+    List<Long> confirmedNumbers = new ArrayList<>();
+    addPart(1, 10, 1, true);
+    List<OutgoingPart> first = source.startRelay();
+    assertThat(source.canOverlap()).isFalse();
+    addPart(2, 10, 1, true);
+    assertThat(source.canOverlap()).isTrue();
+    assertThat(startRelay()).containsExactly(1L, 2L);
+    addPart(3, 10, 1, true);
+    assertThat(source.canOverlap()).isFalse();
+
+    // The second reply overtakes the first.
+    source.confirmRelay(lastSentParts, part -> confirmedNumbers.add(part.number));
+    source.confirmRelay(first, part -> confirmedNumbers.add(part.number));
+
+    assertThat(confirmedNumbers).containsExactly(1L, 2L);
+    assertThat(startRelay()).containsExactly(3L);
+    addPart(4, 1 << 20, 1, true);
+    assertThat(source.canOverlap()).isFalse();
   }
 
   @Test
@@ -79,7 +104,7 @@ class ArrivalRacesTest {
     addPart(1, RelayQueue.MAX_RELAY_BYTES, 1, false);
     addPart(2, 10, 1, false);
     assertThat(startRelay()).containsExactly(1L);
-    source.confirmRelay();
+    source.confirmRelay(lastSentParts, _ -> {});
     assertThat(source.isUrgent()).isTrue();
     assertThat(startRelay()).containsExactly(2L);
   }
@@ -138,7 +163,8 @@ class ArrivalRacesTest {
   }
 
   private List<Long> startRelay() {
-    return Lists.transform(source.startRelay(), part -> part.number);
+    lastSentParts = source.startRelay();
+    return Lists.transform(lastSentParts, part -> part.number);
   }
 
   private static RelayRules.Selection selectNewParts(Command.Relay relay, long mark) {
