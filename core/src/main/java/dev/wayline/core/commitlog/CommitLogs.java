@@ -121,7 +121,8 @@ public final class CommitLogs {
         || meanInFlightCount >= (log == null ? minCount : CLOSE_LOAD_FRACTION * minCount);
   }
 
-  private long computeIntervalMillis() {
+  /** Returns the least time between the starts of two entries. */
+  public long computeIntervalMillis() {
     double intervalMillis =
         Math.max(latencyMillis / PIPELINE_DEPTH, Math.min(latencyMillis, FAST_WRITE_MILLIS));
     return Math.max(minIntervalMillis.getAsLong(), (long) intervalMillis);

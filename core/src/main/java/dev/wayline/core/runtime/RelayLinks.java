@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +25,14 @@ final class RelayLinks {
   private static final long MAX_INTERVAL_MILLIS = 300;
 
   /** A loop with few busy links can afford short intervals. */
-  private static final long INTERVAL_MILLIS_PER_LINK = 30;
+  private static final long MAX_LINK_COUNT = 10;
 
   /** Beyond this size, a combined command saves nothing. */
   private static final int MAX_COMBINED_BYTES = 256 << 10;
 
   private final Storage storage;
   private final CommandSender sender;
+  private final LongSupplier commitIntervalMillis;
 
   /** Has the destinations whose turn is due, or whose last turn was within their interval. */
   private final Map<RootId, List<Runnable>> waitersByDestination = new HashMap<>();
@@ -42,7 +44,9 @@ final class RelayLinks {
   /** The shard whose turn is running, if its relays may be combined. */
   private @Nullable RootId combiningShard;
 
-  RelayLinks(Storage storage, CommandSender sender) {
+  /** {@code commitIntervalMillis} follows the store's latency and the loop's lack of CPU time. */
+  RelayLinks(Storage storage, CommandSender sender, LongSupplier commitIntervalMillis) {
+    this.commitIntervalMillis = commitIntervalMillis;
     this.storage = storage;
     this.sender = sender;
   }
@@ -116,7 +120,8 @@ final class RelayLinks {
    */
   private long computeIntervalMillis(RootId destination) {
     if (destination.kind() == RootRef.Kind.SHARD) {
-      return Math.min(MAX_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_LINK * waitersByDestination.size());
+      long linkCount = Math.min(MAX_LINK_COUNT, waitersByDestination.size());
+      return Math.min(MAX_INTERVAL_MILLIS, linkCount * commitIntervalMillis.getAsLong());
     }
     long phaseMillis =
         storage.clusterClock().getTimeMillis(storage.loop()) + destination.hashCode();

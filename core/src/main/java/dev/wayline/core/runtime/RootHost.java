@@ -69,6 +69,7 @@ public final class RootHost {
     this.keyRetention = new KeyRetention(storage.loop());
     long cacheBytes = storage.cacheBytes();
     CommitPacer pacer = new CommitPacer(storage.loop());
+    CommitLogs logs = new CommitLogs(storage, serverLogs, pacer::computeIntervalMillis);
     this.context =
         new LoopContext(
             storage,
@@ -83,8 +84,8 @@ public final class RootHost {
             new BlockCache(cacheBytes / 2),
             new CleanupRateLimiter(storage.loop()),
             pacer,
-            new CommitLogs(storage, serverLogs, pacer::computeIntervalMillis),
-            new RelayLinks(storage, sender));
+            logs,
+            new RelayLinks(storage, sender, logs::computeIntervalMillis));
   }
 
   public void submitCall(Call call) {

@@ -40,6 +40,17 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void relaysFollowTheLatencyOfAFastStore() {
+    JobCycleModel model =
+        startModel(
+            Layout.PACKED, "--servers 1 --cores 1 --rate 100 --consumers 1 --profile s3-express");
+    model.measureFigures(4);
+
+    // On the virtual clock. The interval for S3 Standard would make it about 200 ms.
+    assertThat(model.measureFigures(4).get("delivery_p50")).isLessThan(120);
+  }
+
+  @Test
   void tasksStayInTheirKeysShardsWhileTheShardCountDoubles() {
     JobCycleModel model =
         startModel(
