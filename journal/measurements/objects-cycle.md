@@ -13,7 +13,7 @@ The virtual clock had the same excess, so I timed each command and load there (`
 | A commit, for 38% of the batches | A new client's batch starts at partition 0, which counted itself as overloaded. 1,000 tasks became one part of 512 KB and a short one, which was not split and stayed there | Parts have equal sizes. A batch that is split anyway is redirected only at twice the load |
 | 59 ms | The key's read, and the check of the rollback marker beside it | The source asks the keys' owners to read them during its own commit, with one command for each loop |
 | 52 ms | The check after the key's first write | Reads start every 10 ms instead of 25 while 24 requests wait. A stale one is repeated before a write decides |
-| About 40 ms | One relay at a time to each partition, each of which takes as long as the interval between batches | A second relay of moves may overlap the first, and repeats its parts. **Reverted;** see below |
+| About 40 ms | One relay at a time to each partition, each of which takes as long as the interval between batches | A second relay of moves may overlap the first, and repeats its parts. See below |
 
 | Build, each with those above it | Cycle p50 / p99, ms | Key's load; its first commit | Store reads a cycle |
 |---|---|---|--:|
@@ -23,8 +23,9 @@ The virtual clock had the same excess, so I timed each command and load there (`
 | A stale marker read again, and overlapping relays | 380 / 1,191; with another seed 375 / 613 | Not timed | 1.06 |
 
 The last row's two changes were not measured apart, and its high p99 is unexplained; three later windows of the other seed had 625 to 642 ms.
-"Let a second relay of moves overlap the first" is committed and reverted, because it never had a clean run of the simulation suite: its one complete run had two failures, in tests that also failed without it.
-It passed 150 random seeds. With it, 0.4 of the fleet over HTTP on a busy machine had a cycle of 531 / 919 ms, against 555 / 875 some commits earlier.
+"Let a second relay of moves overlap the first" was first reverted, because it had not had a clean run of the simulation suite: its one complete run had two failures, in tests that also failed without it.
+It is back, after a clean run of the whole suite. Its own gain, in the model at a quarter of the peak with two seeds and two windows of 8 s each: the cycle's p50 fell from 403 to 408 ms to 364 to 372, and its p99 from 669 to 678 to 608 to 671, at the same CPU time and commands.
+With it, 0.4 of the fleet over HTTP on a busy machine had a cycle of 531 / 919 ms, against 555 / 875 some commits earlier.
 
 **Wrong guess.** I raised the redirect's limit first, and 60% of the batches were still redirected. The short part was the cause. The price of the fix is that one partition's slow write now delays every batch.
 
@@ -52,6 +53,26 @@ A cycle makes 3.4 to 3.6 store requests: 3 on its key, 0.15 renewals, 0.13 for p
 |---|---|
 | Creating a key without reading it, if a Bloom filter lacks it | 21 µs in the benchmark, where most keys are new, and half of that on a real night. A wrong guess costs a write, and a failover makes the filter wrong |
 | A task's partition on its key's loop, and not only its server | About 10 µs (calculated), for uneven partitions |
+
+### A profile after the rebuild
+
+Two servers of 2 cores at a quarter of the fleet, 55 s after their start and without the ahead-of-time cache; one run, 1.07 ms a cycle and 164 KB of allocation.
+
+| Part | Share, % |
+|---|--:|
+| Sending store requests: signature, TLS and kernel | 9 |
+| Reading their responses, with the handshakes' second half | 6 |
+| Sending responses to clients | 8 |
+| Reading and decoding the clients' requests, and the frontend | 13 |
+| Building, encoding and flushing roots | 8 |
+| The control loop: peer links, rollback checks and its own wake-ups | 7 |
+| Compilers | 10 |
+| Collector | 2 |
+| Loading, evicting and listing keys' roots | 3 |
+
+No method of Wayline has over 0.3% by itself. The largest removable items are the status query's pass over all cached keys (0.6%), the clock readings (1.4%) and the post-quantum handshakes (3%).
+**Nothing was changed, and 0.60 ms is not within reach of such items:** sockets and TLS for 3.5 store requests and 3 calls are over a third of the time.
+Sending a tick's store requests in one phase was considered and not tried, because [finer phases](../decisions/phased-loops.md) had gained nothing.
 
 ## The whole fleet
 
