@@ -61,11 +61,6 @@ public final class ProcessClocks {
     }
   }
 
-  public boolean hasEarlierReading(long processId, long remoteMillis) {
-    Reading reading = readings.get(processId);
-    return reading != null && reading.remoteMillis < remoteMillis;
-  }
-
   /** Returns a reading of this process and then all others, for {@link #importReadings}. */
   public ClockReadings exportReadings(Loop loop) {
     long nowMillis = loop.getMonotonicMillis();
