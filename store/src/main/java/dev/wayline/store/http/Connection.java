@@ -155,7 +155,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       pool.releaseConnection(this);
     }
-    finished.reportResponse(response);
+    if (ConnectionPool.isTrial()) {
+      getChannel().eventLoop().execute(() -> finished.reportResponse(response));
+    } else {
+      finished.reportResponse(response);
+    }
   }
 
   @Override
