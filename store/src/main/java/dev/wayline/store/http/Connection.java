@@ -155,11 +155,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       pool.releaseConnection(this);
     }
-    if (ConnectionPool.isTrial()) {
-      getChannel().eventLoop().execute(() -> finished.reportResponse(response));
-    } else {
-      finished.reportResponse(response);
-    }
+    finished.reportResponse(response);
   }
 
   @Override

@@ -44,11 +44,6 @@ public final class ConnectionPool {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private int connectingCount;
   private boolean isScanScheduled;
-  private boolean isDispatchQueued;
-
-  static boolean isTrial() {
-    return System.currentTimeMillis() / 4000 % 2 == 1;
-  }
 
   ConnectionPool(
       EventLoop loop,
@@ -77,16 +72,7 @@ public final class ConnectionPool {
     } else {
       waiters.addLast(new Waiter(exchange, System.nanoTime()));
       scheduleScan();
-      if (!isTrial()) {
-        dispatchWaiters();
-      } else if (!isDispatchQueued) {
-        isDispatchQueued = true;
-        loop.execute(
-            () -> {
-              isDispatchQueued = false;
-              dispatchWaiters();
-            });
-      }
+      dispatchWaiters();
     }
   }
 
