@@ -45,10 +45,6 @@ public final class RootHost {
   private final MachineFactory machines;
 
   private final Map<RootId, RootCache> caches = new HashMap<>();
-
-  /** The shared roots, and the keys that have had a waiter. No other root has a status. */
-  private final Map<RootId, RootCache> reportingCaches = new HashMap<>();
-
   private final KeyRetention keyRetention;
 
   /** The changes of owners in the last {@link GracePeriods#MAX_GRACE_MILLIS}. */
@@ -106,9 +102,6 @@ public final class RootHost {
       cache.start(call.getPriority(), findMoveMillis(call.getRootId()));
     }
     RootCache target = cache;
-    if (call.getRootId().isSingleKey() && call.getCommand().getWaitMs() > 0) {
-      reportingCaches.put(call.getRootId(), cache);
-    }
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;
     call.setFinishListener(
         () -> {
@@ -144,7 +137,6 @@ public final class RootHost {
   public void retireRoots(Predicate<RootId> isForeign) {
     context.evictedDeadlines().cancelReloads(isForeign);
     List<RootId> ids = caches.keySet().stream().filter(isForeign).toList();
-    ids.forEach(reportingCaches::remove);
     ids.forEach(id -> requireNonNull(caches.remove(id)).retireRoot());
   }
 
@@ -171,7 +163,13 @@ public final class RootHost {
 
   public ServerStatus getStatus() {
     ServerStatus.Builder status = ServerStatus.newBuilder().setCachedRootCount(caches.size());
-    reportingCaches.values().forEach(cache -> cache.addStatus(status));
+    // Thousands of key roots are cached, and only one with waiters has a status.
+    caches.forEach(
+        (id, cache) -> {
+          if (!id.isSingleKey() || !cache.getOpenCalls().isEmpty()) {
+            cache.addStatus(status);
+          }
+        });
     return status
         .putMemoryBytes(
             "cache", context.blockCache().getUsedBytes() + storage.reader().getCacheMemoryBytes())
@@ -183,9 +181,6 @@ public final class RootHost {
     RootCache cache =
         new RootCache(id, context, machines, (closed, calls) -> onClosed(id, closed, calls));
     caches.put(id, cache);
-    if (!id.isSingleKey()) {
-      reportingCaches.put(id, cache);
-    }
     return cache;
   }
 
@@ -213,7 +208,6 @@ public final class RootHost {
 
   private void onClosed(RootId id, RootCache cache, List<Call> openCalls) {
     caches.remove(id, cache);
-    reportingCaches.remove(id, cache);
     keyRetention.removeKey(cache);
     for (Call call : openCalls) {
       openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
