@@ -19,6 +19,13 @@ The model has no [tick](../decisions/phased-loops.md), which a real server does 
 | | | 500 | 35 | 37 | 56 | **163** | 53 |
 | | | 2,000 | Did not end | 39 | | | 82 |
 
+Real servers at 50 cycles/s on S3 Standard, all four clusters side by side with only the C1 compiler, one run of 25 s:
+
+| p50 / p99, ms | `objects`: 0.4.0 | Now | `packed`: 0.4.0 | Now |
+|---|---|---|---|---|
+| Cycle | 455 / 697 | 433 / 613 | 360 / 580 | 357 / 565 |
+| Delivery | 408 / 706 | 399 / 690 | 346 / 620 | 337 / 617 |
+
 0.4.0 paced each pair of shards, and at a moderate load most pairs were idle. [Links](../decisions/follow-up-path.md) pace each loop's relays to a shard, so they wait sooner.
 "Let the interval of relays to shards follow the store's latency" replaces the 30 ms for each busy link by the log's own interval, which is the same on S3 Standard.
 On S3 Express it costs commands: 12.8 a cycle instead of 10.6 at 500 cycles/s, against 13.8 in 0.4.0.

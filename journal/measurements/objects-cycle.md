@@ -70,9 +70,13 @@ Two servers of 2 cores at a quarter of the fleet, 55 s after their start and wit
 | Collector | 2 |
 | Loading, evicting and listing keys' roots | 3 |
 
-No method of Wayline has over 0.3% by itself. The largest removable items are the status query's pass over all cached keys (0.6%), the clock readings (1.4%) and the post-quantum handshakes (3%).
-**Nothing was changed, and 0.60 ms is not within reach of such items:** sockets and TLS for 3.5 store requests and 3 calls are over a third of the time.
-Sending a tick's store requests in one phase was considered and not tried, because [finer phases](../decisions/phased-loops.md) had gained nothing.
+No method of Wayline has over 0.3% by itself. The largest removable items are the clock readings (1.4%) and the post-quantum handshakes (3%).
+**0.60 ms is not within reach of such items.** Sockets, TLS and HTTP for 3.5 store requests and 3 calls are about a third of the time, and the layout fixes those counts.
+
+| Tried and reverted | Guess | Result |
+|---|---|---|
+| "Try sending and handling store requests in phases" | Sends in a row would keep the kernel's and TLS's code in the cache | One run switched it every 4 s, for 41 s each way. The loops took 696 ms a second without it and 699 with it; the standard error is about 10 |
+| "Visit only the roots that have a status" | The status query's 0.6% were its pass over thousands of keys | 0.57 to 0.40% in two profiles. The rest counts the partitions' messages |
 
 ## The whole fleet
 
