@@ -16,3 +16,7 @@ A second set of machines:
 4. Does the default shard count now hold the rate of `--shards 192`, and does a bucket grow from 3 servers to 24 and back under load?
 5. Does a second optimizing compiler thread shorten the cold start? Does less read-ahead after a move shorten a recovery? Half of the servers of one run get each change.
 6. Does goodput hold at twice the capacity with a larger heap?
+
+A third set:
+
+7. Near capacity, up to five of 12 servers ran at half their weight while the others were saturated. Does a faster return raise the goodput? Two clusters run both rules, and then swap them.

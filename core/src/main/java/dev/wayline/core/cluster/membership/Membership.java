@@ -274,7 +274,7 @@ public final class Membership {
 
   private List<Heartbeat> listOwnerHeartbeats() {
     List<Heartbeat> owners = new ArrayList<>(listOwningPeers());
-    owners.add(new ViewGossip().describeServer(null).build());
+    owners.add(new ViewGossip().describeServer(null).setAddress(address).build());
     return owners;
   }
 

@@ -3,6 +3,7 @@ package dev.wayline.core.cluster.placement;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -42,15 +43,18 @@ final class LoadBalancer {
    *
    * @param holders for each slot, the index of its loop in {@code weights}
    * @param weights each loop's capacity; positive for those that have slots
+   * @param isSaturated selects the loops that may be relieved
    */
-  static void swapSlots(int[] holders, double[] weights, int[] slotLoads) {
-    new LoadBalancer(holders, weights, slotLoads).runRound();
+  static void swapSlots(
+      int[] holders, double[] weights, int[] slotLoads, IntPredicate isSaturated) {
+    new LoadBalancer(holders, weights, slotLoads).runRound(isSaturated);
   }
 
-  private void runRound() {
+  private void runRound(IntPredicate isSaturated) {
     double meanLoad = Arrays.stream(loopLoads).sum() / Arrays.stream(weights).sum();
     List<Integer> busyLoops =
         IntStream.range(0, weights.length)
+            .filter(isSaturated)
             .filter(loop -> loopLoads[loop] > TOLERATED_LOAD_FACTOR * meanLoad * weights[loop])
             .boxed()
             .sorted(Comparator.comparingDouble(loop -> -computeRelativeLoad(loop, 0)))

@@ -9,6 +9,7 @@ import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.SlotTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,8 +90,11 @@ public final class Placement {
     }
   }
 
-  /** Returns the result of one round of the {@link LoadBalancer}. There must be an owner. */
-  Placement balanceLoads(int[] slotLoads) {
+  /**
+   * Returns the result of one round of the {@link LoadBalancer}, which relieves only the servers at
+   * {@code saturatedAddresses}. There must be an owner.
+   */
+  Placement balanceLoads(int[] slotLoads, Set<String> saturatedAddresses) {
     int stride = owners.stream().mapToInt(Owner::loopCount).max().orElseThrow();
     int[] holders = new int[ownerIndexes.length];
     Arrays.setAll(holders, slot -> stride * ownerIndexes[slot] + loopIndexes[slot]);
@@ -101,7 +105,11 @@ public final class Placement {
       double loopWeight = Math.max(owner.weight(), 0.01) / owner.loopCount();
       Arrays.fill(weights, stride * index, stride * index + owner.loopCount(), loopWeight);
     }
-    LoadBalancer.swapSlots(holders, weights, slotLoads);
+    LoadBalancer.swapSlots(
+        holders,
+        weights,
+        slotLoads,
+        loop -> saturatedAddresses.contains(owners.get(loop / stride).address()));
     return new Placement(
         owners,
         IntStream.of(holders).map(holder -> holder / stride).toArray(),

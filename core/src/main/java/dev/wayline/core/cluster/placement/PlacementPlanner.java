@@ -1,12 +1,16 @@
 package dev.wayline.core.cluster.placement;
 
-import com.google.common.collect.Lists;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.wayline.core.objectstore.ShardMap;
-import dev.wayline.core.proto.Health;
 import dev.wayline.core.proto.Heartbeat;
 import dev.wayline.core.proto.SlotLoadReport;
 import dev.wayline.core.proto.SlotTable;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -31,11 +35,18 @@ public final class PlacementPlanner {
   /** A server whose commands wait this long on average has at least one saturated loop. */
   private static final int SATURATED_DELAY_MILLIS = 20;
 
+  /** Moves would turn a shorter saturation, such as that after a collection, into a lasting one. */
+  private static final int SATURATED_TICK_COUNT = BALANCING_TICK_COUNT * 2 / 3;
+
   /** The random low bits of a version, which order the tables of two concurrent publishers. */
   private static final int TIE_BIT_COUNT = 28;
 
   private final String address;
   private final ShardMap shardMap;
+
+  /** For each address, the saturated ticks since the last change or round of swaps. */
+  private final Multiset<String> saturatedTicks = HashMultiset.create();
+
   private int slotCount;
   private SlotTable table = SlotTable.getDefaultInstance();
   private Placement placement = Placement.EMPTY;
@@ -92,6 +103,10 @@ public final class PlacementPlanner {
     if (owners.isEmpty() || !owners.getFirst().address().equals(address)) {
       return;
     }
+    if (stableTickCount % BALANCING_TICK_COUNT == 1) {
+      saturatedTicks.clear();
+    }
+    saturatedTicks.addAll(listSaturatedAddresses(heartbeats.get()));
     if (stableTickCount == STABLE_TICK_COUNT
         && !placement.toTable(table.getVersion()).equals(table)) {
       publishTable(placement, random);
@@ -106,9 +121,11 @@ public final class PlacementPlanner {
   }
 
   private Placement balanceLoads(List<Heartbeat> heartbeats) {
+    Set<String> saturatedAddresses = listSaturatedAddresses(heartbeats);
+    // In a general overload, moves would only add to it.
     if (heartbeats.size() != placement.getOwners().size()
         || !heartbeats.stream().allMatch(Heartbeat::hasSlotLoads)
-        || !isUnevenlySaturated(Lists.transform(heartbeats, Heartbeat::getHealth))) {
+        || saturatedAddresses.size() > Math.ceilDiv(heartbeats.size(), 2)) {
       return placement;
     }
     int[] slotLoads = new int[slotCount];
@@ -118,16 +135,17 @@ public final class PlacementPlanner {
         slotLoads[report.getSlots(index) % slotCount] += report.getCommandsPerSecond(index);
       }
     }
-    return placement.balanceLoads(slotLoads);
+    return placement.balanceLoads(
+        slotLoads,
+        Sets.filter(
+            saturatedAddresses, owner -> saturatedTicks.count(owner) >= SATURATED_TICK_COUNT));
   }
 
-  private static boolean isUnevenlySaturated(List<Health> owners) {
-    long saturatedCount =
-        owners.stream()
-            .filter(owner -> owner.getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
-            .count();
-    // In a general overload, moves would only add to it.
-    return saturatedCount > 0 && saturatedCount <= Math.ceilDiv(owners.size(), 2);
+  private static Set<String> listSaturatedAddresses(List<Heartbeat> owners) {
+    return owners.stream()
+        .filter(owner -> owner.getHealth().getAdmissionDelayMs() >= SATURATED_DELAY_MILLIS)
+        .map(Heartbeat::getAddress)
+        .collect(toSet());
   }
 
   private void publishTable(Placement published, RandomGenerator random) {
