@@ -48,6 +48,10 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
         > BUSY_COMMAND_COUNT * peers.stream().mapToLong(Heartbeat::getLoopCount).sum();
   }
 
+  boolean isSaturated() {
+    return getDelayMillis(own) >= SATURATED_DELAY_MILLIS;
+  }
+
   boolean arePeersSaturated() {
     return peers.stream().mapToLong(peer -> getDelayMillis(peer.getHealth())).sum()
         > SATURATED_DELAY_MILLIS * peers.size();
@@ -89,9 +93,7 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
                 peer -> getDelayMillis(peer) < Math.min(OVERLOADED_DELAY_MILLIS, delayMillis / 4))
             .filter(peer -> peer.getCommandsPerTick() >= commandCount)
             .count();
-    return delayMillis >= SATURATED_DELAY_MILLIS
-        && 2 * fasterCount > peers.size()
-        && !hasMoreLoad();
+    return isSaturated() && 2 * fasterCount > peers.size() && !hasMoreLoad();
   }
 
   /** Returns whether a saturated server does so little that no burst of load explains its delay. */

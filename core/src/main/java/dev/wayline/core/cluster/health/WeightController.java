@@ -221,6 +221,8 @@ public final class WeightController {
       lowerWeight(Math.clamp(weight - 1, 0, estimate), comparison.describeDelay());
     } else if (fault != null) {
       healthyTickCount = 0;
+    } else if (tryRelievePeers(comparison)) {
+      changeReason = "its peers are saturated";
     } else if (tickCount > backoffEndTick && !comparison.isBehindPeers()) {
       raiseWeight();
     }
@@ -280,6 +282,26 @@ public final class WeightController {
     hasRisen = false;
     slowerTickCount = 0;
     healthyTickCount = 0;
+  }
+
+  /**
+   * A decrease follows one second's throughput, and often goes too far. While the peers lack the
+   * capacity that it has left idle, the backoff does not apply.
+   */
+  private boolean tryRelievePeers(HealthComparison comparison) {
+    boolean isNeeded =
+        stepTickCount == PROBING_STEP_TICK_COUNT
+            && weight < FULL_WEIGHT
+            && comparison.arePeersSaturated()
+            && !comparison.isSaturated();
+    neededTickCount = Math.max(0, neededTickCount + (isNeeded ? 1 : -1));
+    if (!isNeeded || neededTickCount < NEEDED_TICK_COUNT) {
+      return false;
+    }
+    neededTickCount = 0;
+    weight++;
+    hasRisen = true;
+    return true;
   }
 
   private void raiseWeight() {

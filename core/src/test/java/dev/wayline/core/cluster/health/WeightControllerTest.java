@@ -163,6 +163,24 @@ final class WeightControllerTest {
     assertThat(controller.getWeight()).isEqualTo(FULL_WEIGHT);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "it has spare capacity,       0, 10, 8",
+    "it rises in steps,           0,  4, 6",
+    "the peers only had a burst,  0,  1, 4",
+    "it is saturated too,       300, 20, 4"
+  })
+  void slowerMachineSkipsItsBackoffForSaturatedPeers(
+      String description, int admissionMillis, int secondCount, int expectedWeight) {
+    joinIdleCluster();
+    runSeconds(12, SATURATED, createPeers(BUSY));
+    assertThat(controller.getWeight()).isEqualTo(4);
+
+    runSeconds(secondCount, createHealth(10, admissionMillis, 1000), createPeers(SATURATED));
+
+    assertThat(controller.getWeight()).as(description).isEqualTo(expectedWeight);
+  }
+
   @Test
   void slowerMachineProbesEverMoreRarely() {
     joinIdleCluster();
