@@ -96,13 +96,6 @@ record HealthComparison(Health own, List<Heartbeat> peers) {
     return isSaturated() && 2 * fasterCount > peers.size() && !hasMoreLoad();
   }
 
-  /** Returns whether a saturated server does so little that no burst of load explains its delay. */
-  boolean isFarSlowerThanPeers() {
-    return getDelayMillis(own) >= OVERLOADED_DELAY_MILLIS
-        && 4 * estimateWeight() < 3 * FULL_WEIGHT
-        && !doPeersLag();
-  }
-
   /** Returns the weight for which a saturated server's throughput suffices. */
   int estimateWeight() {
     long peerCommandCount = getPeerMedian(Health::getCommandsPerTick);

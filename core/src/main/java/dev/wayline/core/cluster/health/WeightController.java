@@ -31,10 +31,8 @@ public final class WeightController {
   /** Outlasts a burst, and the moves of the previous decrease. */
   private static final int SLOWER_TICK_COUNT = 15;
 
-  /**
-   * A far slower server's tick counts as this many, because the cluster's clients collect on it.
-   */
-  private static final int FAR_SLOWER_STEP = 4;
+  /** In a full cluster, the tick of a slower server that is denied CPU time counts as this many. */
+  private static final int DENIED_CPU_STEP = 4;
 
   /** Outlasts the delay that the departure of this server's predecessor causes. */
   private static final int NEEDED_TICK_COUNT = 10;
@@ -208,11 +206,7 @@ public final class WeightController {
     boolean mayLower =
         tickCount > COLD_TICK_COUNT && !arePausesGeneral && fullTickCount <= FULL_TICK_COUNT;
     boolean mayGiveUp = mayLower && hasFewMoves(owners);
-    // After a decrease, the delay is still that of the backlog.
-    int slowerStep =
-        mayGiveUp && hasRisen && comparison.isFarSlowerThanPeers() ? FAR_SLOWER_STEP : 1;
-    slowerTickCount =
-        Math.max(0, slowerTickCount + (comparison.isSlowerThanPeers() ? slowerStep : -1));
+    slowerTickCount = Math.max(0, slowerTickCount + (comparison.isSlowerThanPeers() ? 1 : -1));
     if (fault != null && faultyTickCount >= FAULTY_TICK_COUNT && mayGiveUp) {
       lowerWeight(0, fault);
     } else if (slowerTickCount >= SLOWER_TICK_COUNT
@@ -234,7 +228,7 @@ public final class WeightController {
    * as soon as this server is slow for a moment, because their work then waits for it.
    */
   private void countFullTick(HealthComparison comparison, boolean isHealthy) {
-    int step = !isHealthy && comparison.isDeniedCpuTime() ? -FAR_SLOWER_STEP : -1;
+    int step = !isHealthy && comparison.isDeniedCpuTime() ? -DENIED_CPU_STEP : -1;
     if (isHealthy && comparison.doPeersLackCapacity()) {
       step = 1;
     }

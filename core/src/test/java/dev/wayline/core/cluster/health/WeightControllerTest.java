@@ -79,8 +79,9 @@ final class WeightControllerTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "peers are idle,                 1000,   0, 0,  1, 4",
-    "peers are near saturation,      1000, 100, 0,  1, 4",
+    "peers are idle,                 1000,   0, 0,  3, 4",
+    "peers are near saturation,      1000, 100, 0,  3, 4",
+    "it may only have stalled,       1000,   0, 0,  2, 8",
     "peers are overloaded too,       1000, 200, 0, 30, 8",
     "two peers have no roots,        1000,   0, 2,  4, 4",
     "they keep it from giving up,    1000,   0, 2, 30, 3",
@@ -335,8 +336,8 @@ final class WeightControllerTest {
     "the peers could not take its roots,   2, 85, 100,  8, 8",
     "the slowness lasts,                   2, 85, 100, 11, 4",
     "it is denied CPU time,                2, 85,  25,  3, 4",
-    "the peers have spare CPU time,        2, 60, 100,  1, 4",
-    "many peers have enough together,     11, 85, 100,  1, 4"
+    "the peers have spare CPU time,        2, 60, 100,  3, 4",
+    "many peers have enough together,     11, 85, 100,  3, 4"
   })
   void decreaseInANearlyFullClusterNeedsLongerEvidence(
       String description,
