@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Service} of one loop. It refuses every call until the bucket has been opened. */
 final class LoopService implements Service {
+  private static final long RECOVERY_MILLIS = 10_000;
+  private static final int MAX_RECOVERY_RETRY_MILLIS = 500;
+
   private Response refusal = createRefusal("The server has not opened its bucket yet; retry");
   private @Nullable Handlers handlers;
   private boolean isRefusing;
@@ -41,6 +44,12 @@ final class LoopService implements Service {
 
   /** What serves the calls. */
   record Handlers(Storage storage, Frontend frontend, Router router, StatusReporter status) {
+    /** Returns whether the cluster has just started, or its store has just returned. */
+    boolean isRecovering() {
+      return router.getHost().getOutage().endMillis()
+          > storage.loop().getMonotonicMillis() - RECOVERY_MILLIS;
+    }
+
     Cancellable startRequest(
         Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
       int followUpCount = request.getComplete().getFollowUpsCount();
@@ -105,10 +114,31 @@ final class LoopService implements Service {
     } else if (request.hasGetClusterStatus()) {
       handlers.status.getClusterStatus(
           request.getGetClusterStatus(), request.getTimeoutMs(), callback);
+    } else if (request.hasEnqueue() && handlers.isRecovering()) {
+      return scheduleRequest(
+          handlers,
+          request,
+          fingerprint,
+          arrivalMillis,
+          response -> callback.accept(relaxBackPressure(response)));
     } else {
       return scheduleRequest(handlers, request, fingerprint, arrivalMillis, callback);
     }
     return Cancellable.NONE;
+  }
+
+  /**
+   * After an outage, all producers send their backlogs at once. Admission takes that for a rate,
+   * and would keep them away from idle servers for seconds. See journal/decisions/total-crash.md.
+   */
+  private static Response relaxBackPressure(Response response) {
+    Response.Builder relaxed = response.toBuilder();
+    if (response.hasEnqueue()) {
+      relaxed.getEnqueueBuilder().clearIsCongested();
+    } else if (response.getFailure().getRetryAfterMs() > MAX_RECOVERY_RETRY_MILLIS) {
+      relaxed.getFailureBuilder().setRetryAfterMs(MAX_RECOVERY_RETRY_MILLIS);
+    }
+    return relaxed.build();
   }
 
   private static Cancellable scheduleRequest(

@@ -145,6 +145,10 @@ public final class RootHost {
     context.serviceClock().setOutage(outage);
   }
 
+  public Outage getOutage() {
+    return context.serviceClock().getOutage();
+  }
+
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
     recentMoves.addLast(new Move(hasMoved, storage.loop().getMonotonicMillis()));
     storage.loop().schedule(GracePeriods.MAX_GRACE_MILLIS, recentMoves::removeFirst);
