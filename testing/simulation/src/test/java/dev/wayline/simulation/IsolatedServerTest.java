@@ -274,6 +274,29 @@ final class IsolatedServerTest {
   }
 
   @Test
+  void serverThatLosesItsPeersAndTheStoreSendsItsClientsAwayWithinASecond() {
+    acquireKeyAndIsolateServer();
+    script.cluster.getStore().setCallerConnected(addresses.getFirst(), false);
+
+    assertThat(script.measureMillisUntil(this::isFirstServerShed)).isLessThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void serverThatLostItsPeersEarlierOutlastsAShortOutage() {
+    startLeaseReads(addresses.getFirst());
+    addresses.stream().skip(1).forEach(address -> script.cluster.getProcess(address).killHost());
+    script.scheduler.runForMillis(10_000);
+
+    script.cluster.getStore().setCallerConnected(addresses.getFirst(), false);
+
+    assertThat(script.scheduler.runUntil(this::isFirstServerShed, 1_000)).isFalse();
+  }
+
+  private boolean isFirstServerShed() {
+    return script.cluster.getProcess(addresses.getFirst()).getNode().getShedFraction() == 1;
+  }
+
+  @Test
   void deadHoldersLeaseExpiresDuringThePartition() {
     acquireKeyAndIsolateServer();
     isHolderAlive = false;

@@ -13,11 +13,15 @@ public final class StoreIsolationDetector {
   /** How long a server whose store is back waits for its peers, before it owns every root. */
   private static final int MAX_RETURN_TICK_COUNT = 25;
 
+  /** Peers that are lost together time out up to a tick apart, and the store three ticks later. */
+  private static final int JOINT_LOSS_TICK_COUNT = 4;
+
   private final StoreMonitor storeMonitor;
   private final Collection<Peer> peers;
   private int remainingReturnTickCount;
   private long absentTickCount;
   private long peerRespondingTickCount;
+  private long ticksWithoutTwoPeers = JOINT_LOSS_TICK_COUNT;
   private boolean isSilenceWithinPeerLatency;
 
   public StoreIsolationDetector(StoreMonitor storeMonitor, Collection<Peer> peers) {
@@ -28,6 +32,8 @@ public final class StoreIsolationDetector {
   /** Runs once a tick from when the server has joined. */
   public void countTick() {
     peerRespondingTickCount = hasPeerWith(StoreStatus.RESPONDING) ? peerRespondingTickCount + 1 : 0;
+    ticksWithoutTwoPeers =
+        peers.stream().filter(Peer::isReachable).count() >= 2 ? 0 : ticksWithoutTwoPeers + 1;
     isSilenceWithinPeerLatency =
         !storeMonitor.isDown() && storeMonitor.getSilentMillis() < 2 * findMinPeerLatencyMillis();
     if (peers.isEmpty() || hasReachablePeer()) {
@@ -46,10 +52,21 @@ public final class StoreIsolationDetector {
    */
   public boolean canOwn() {
     return !isAwaitingPeers()
+        && !hasLostNetwork()
         && (storeMonitor.getStatus() != StoreStatus.SILENT
             || peers.isEmpty()
             || ((peerRespondingTickCount < OUTAGE_SKEW_TICK_COUNT || isSilenceWithinPeerLatency)
                 && hasReachablePeer()));
+  }
+
+  /**
+   * Several peers and the store rarely fail at once. The peers are taking over by now, and until
+   * this server refuses its clients, their calls accumulate here.
+   */
+  private boolean hasLostNetwork() {
+    return ticksWithoutTwoPeers <= JOINT_LOSS_TICK_COUNT
+        && !hasReachablePeer()
+        && storeMonitor.isSuspected();
   }
 
   /** After an isolation, the store can answer before the peers do, who have the roots. */

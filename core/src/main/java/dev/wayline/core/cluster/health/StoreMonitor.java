@@ -51,6 +51,11 @@ public final class StoreMonitor {
     return unansweredTickCount >= DOWN_TICK_COUNT;
   }
 
+  /** Returns whether no request has succeeded for half of the time that counts as silence. */
+  boolean isSuspected() {
+    return requests.unansweredTickCount >= SILENT_TICK_COUNT / 2;
+  }
+
   /** Returns for how long the store has not answered, or 0 unless it counts as silent. */
   public long getSilentMillis() {
     return getStatus() == StoreStatus.SILENT
