@@ -32,6 +32,9 @@ public final class Generator implements AutoCloseable {
 
   private static final int MAX_EVENT_LOOP_COUNT = 12;
 
+  /** In a failover, two loops need seconds for the handshakes of their 2,000 clients. */
+  private static final int MIN_EVENT_LOOP_COUNT = 4;
+
   final Workload workload;
   final Api api;
   final int enqueueBatchSize;
@@ -88,7 +91,9 @@ public final class Generator implements AutoCloseable {
     taskBatchSize = calls.taskBatchSize;
     this.topology = topology;
     group = environment.group;
-    loopGroup = new PollingLoopGroup(group.computeThreadCount(MAX_EVENT_LOOP_COUNT));
+    loopGroup =
+        new PollingLoopGroup(
+            Math.max(MIN_EVENT_LOOP_COUNT, group.computeThreadCount(MAX_EVENT_LOOP_COUNT)));
     eventLoops = new EventLoops(loopGroup);
     clock = environment.clock;
     supervisor = environment.supervisor;
