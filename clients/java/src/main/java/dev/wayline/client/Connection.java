@@ -52,7 +52,7 @@ final class Connection {
   private static final int SILENT_TICKS_BEFORE_PING = 2;
   private static final int MAX_SILENT_TICKS = 6;
   private static final int MAX_FAILOVER_HANDSHAKE_TICKS = 12;
-  private static final int MAX_MOVED_REQUEST_BYTES = 64 << 10;
+  private static final int MAX_MOVED_REQUEST_BYTES = 256 << 10;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 60;
   private static final int MAX_PING_DEFERRAL_MILLIS = 3000;
 

@@ -322,7 +322,11 @@ final class RetryingCall implements Call {
       failCall(response);
       return;
     }
-    int jitterMillis = INITIAL_JITTER_MILLIS << Math.min(attemptCount - 1, 10);
+    // A call that leaves a silent server has waited already, and has its new connection.
+    int jitterMillis =
+        attemptCount == 1 && pingTimeoutCount > 0
+            ? 1
+            : INITIAL_JITTER_MILLIS << Math.min(attemptCount - 1, 10);
     int minDelayMillis =
         Math.max(
             drawIdleDelayMillis(),

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SilenceMonitor {
   /** Most calls end sooner, and so cost no ping. */
-  private static final long MIN_PING_DELAY_NANOS = MILLISECONDS.toNanos(300);
+  private static final long MIN_PING_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final long MIN_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MIN_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
   private static final long MAX_TIMER_LAG_NANOS = MILLISECONDS.toNanos(100);
 
   private final ScheduledExecutorService loop;
