@@ -364,6 +364,33 @@ def test_head_and_body_of_a_small_request_are_sent_together(fake, fake_client, m
     assert any(part.startswith(b"POST ") and part.endswith(b"}") for part in sent_parts)
 
 
+@pytest.mark.parametrize(
+    ("first_reply", "waited", "min_delay", "max_delay"),
+    [
+        (DISCONNECT, 1, 1, 3.1),
+        (create_failure("UNAVAILABLE"), 1, 1, 3.1),
+        (DISCONNECT, 0.01, 0, 0.2),
+        (create_failure("OVERLOADED"), 1, 0, 0.1),
+    ],
+)
+def test_idle_consumer_of_a_lost_server_reconnects_late(
+    fake, queue, clock, monkeypatch, first_reply, waited, min_delay, max_delay
+):
+    send_request = wayline._transport.Endpoint.send_request
+
+    def wait_and_send(endpoint, method, target, headers, chunks, timeout):
+        if target.endswith("/dequeue"):
+            clock.now += waited
+        return send_request(endpoint, method, target, headers, chunks, 30)
+
+    monkeypatch.setattr(wayline._transport.Endpoint, "send_request", wait_and_send)
+    fake.set_replies("dequeue", first_reply, {})
+
+    queue._caller.call_json(_caller.Request("POST", "/dequeue", {"wait_ms": 10_000}))
+
+    assert min_delay <= sum(clock.delays) <= max_delay
+
+
 @pytest.mark.parametrize(("latency", "expected_timeout"), [(0.1, 1), (0.5, 2), (2, 3)])
 def test_ack_leaves_a_frozen_server_early_once(
     fake, queue, clock, monkeypatch, latency, expected_timeout

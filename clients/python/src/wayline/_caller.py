@@ -46,6 +46,7 @@ _MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 
 _FIRST_BACKOFF = 0.05
 _MAX_BACKOFF = 2.0
+_IDLE_DELAY_FACTOR = 8
 # After an outage, servers give holders only 3 s more to renew.
 _MAX_RENEWAL_BACKOFF = 0.5
 
@@ -285,6 +286,7 @@ class Caller:
                     wait, fields["wait_ms"] = MAX_ROUTED_WAIT, math.floor(MAX_ROUTED_WAIT * 1000)
             sent_at = read_clock()
             body_size = 0
+            idle_delay = 0.0
             try:
                 if self.is_closed and not request.ends_grant:
                     raise ValueError("the client is closed")
@@ -362,6 +364,8 @@ class Caller:
                 if isinstance(failure.__cause__, TimeoutError):
                     max_timeout = MAX_ATTEMPT_TIMEOUT + body_size // _MIN_UPLOAD_BYTES_PER_SECOND
                     attempt_timeout = min(2 * attempt_timeout, max_timeout)
+                elif attempt_count == 1 and error.code != "OVERLOADED":
+                    idle_delay = _draw_idle_delay(request, min(read_clock() - sent_at, wait))
             except Exception as local_error:
                 if unknown_since < math.inf:
                     raise _create_unknown_error(request, fields, local_error) from local_error
@@ -400,6 +404,8 @@ class Caller:
             is_budget_exempt = request.is_renewal or (
                 is_certificate_retryable and not self._has_received_response()
             )
+            if idle_delay:
+                time.sleep(max(min(idle_delay, (deadline - read_clock()) / 2), 0))
             if not self._back_off(request, backoff_step, retry_after, deadline, is_budget_exempt):
                 break
 
@@ -474,6 +480,17 @@ class Caller:
                 return read_clock() < deadline  # The process may have been paused.
             delay = jitter.uniform(0, _MAX_BACKOFF)
         return False
+
+
+def _draw_idle_delay(request: Request, waited: float) -> float:
+    """Keeps a lost server's idle consumers from delaying the handshakes of its running jobs.
+
+    A lost delivery expires meanwhile, so the limit is the attempt timeout, as on a frozen server.
+    """
+    if not request.path.endswith("/dequeue"):
+        return 0.0
+    max_delay = min(_IDLE_DELAY_FACTOR * waited, request.attempt_timeout)
+    return jitter.uniform(max_delay / 3, max_delay)
 
 
 def _is_stopped(request: Request) -> bool:

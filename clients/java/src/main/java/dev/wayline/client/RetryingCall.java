@@ -37,7 +37,8 @@ final class RetryingCall implements Call {
 
   private static final int INITIAL_JITTER_MILLIS = 50;
   private static final int MAX_JITTER_MILLIS = 1_000;
-  private static final int MAX_IDLE_DELAY_MILLIS = 2_000;
+  private static final int MAX_IDLE_DELAY_MILLIS = 3_000;
+  private static final int IDLE_DELAY_FACTOR = 8;
 
   /** One ping timeout suggests a frozen server, and a second one the link. */
   private static final int PING_TIMEOUTS_OF_SLOW_LINK = 2;
@@ -349,9 +350,11 @@ final class RetryingCall implements Call {
     long waitedMillis = Math.min(NANOSECONDS.toMillis(nowNanos - startNanos), waitMillis);
     long maxMillis =
         Math.min(
-            Math.min(2 * waitedMillis, MAX_IDLE_DELAY_MILLIS),
+            Math.min(IDLE_DELAY_FACTOR * waitedMillis, MAX_IDLE_DELAY_MILLIS),
             Math.min(getMaxIdleMillis(), NANOSECONDS.toMillis(deadlineNanos - nowNanos) / 2));
-    return maxMillis <= 0 ? 0 : (int) ThreadLocalRandom.current().nextLong(maxMillis);
+    return maxMillis <= 0
+        ? 0
+        : (int) ThreadLocalRandom.current().nextLong(maxMillis / 3, maxMillis);
   }
 
   /**
