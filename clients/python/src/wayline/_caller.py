@@ -485,7 +485,7 @@ class Caller:
 def _draw_idle_delay(request: Request, waited: float) -> float:
     """Keeps a lost server's idle consumers from delaying the handshakes of its running jobs.
 
-    A lost delivery expires meanwhile, so the limit is the attempt timeout, as on a frozen server.
+    A lost delivery ages meanwhile, so the limit is the attempt timeout, a sixth of the visibility.
     """
     if not request.path.endswith("/dequeue"):
         return 0.0

@@ -16,7 +16,9 @@ final class SilenceMonitor {
   /** Most calls end sooner, and so cost no ping. */
   private static final long MIN_PING_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final long MIN_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+  /** Outlasts a busy server's garbage collection. */
+  private static final long MIN_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
   private static final long MAX_TIMER_LAG_NANOS = MILLISECONDS.toNanos(100);
 
   private final ScheduledExecutorService loop;
