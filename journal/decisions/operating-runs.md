@@ -27,7 +27,7 @@ The mark on the lease is asynchronous, so a renewal can miss a cancel during a f
 
 ## Measurements
 
-[Performance](../../docs/performance.md#operating-runs) has the times. The slowest first page of 100,000 groups or messages took 545 ms.
+[The figures of earlier releases](../measurements/earlier-releases.md#operating-runs) have the times. The slowest first page of 100,000 groups or messages took 545 ms.
 
 The widest gap was the CLI's `queue messages --group` or `--key`, which read five states in turn. With 10 messages in `packed` they took 1,399 and 1,414 ms, against 394 ms for `cluster status`.
 With the five first pages requested at once they took 1,067 and 1,580 ms, against 950 ms. That one run of 3 calls was on busier cores, so only the differences compare: about 1,010 ms before, and 117 and 630 ms after.

@@ -4,7 +4,7 @@
 - Summary: Real servers with 1 GiB heaps under large buckets, and the memory estimates against heap histograms.
 
 The paged table had run only in the simulation, where CPU time is free and memory is whatever the estimates say. `wayline bench-capacity`
-puts it on three real servers with 1 GiB heaps. [The performance page](../../docs/performance.md#memory) has the method and the final figures.
+puts it on three real servers with 1 GiB heaps. [The figures of earlier releases](earlier-releases.md#memory) have the method and the final figures.
 The machine had 32 cores and a load average of 15 to 190, and every figure is one run. Memory figures do not depend on that load. Times do,
 so each p99 has a control from the preceding 12 s.
 

@@ -12,7 +12,7 @@ One run of `total-crash.json` in `packed` (bba749d9) had a `recovery_ms` of 63,3
 
 ## Measurements
 
-**That run did not repeat.** Three runs of each release alternated on an idle machine of 32 cores; [the performance page](../../docs/performance.md#faults) has the method.
+**That run did not repeat.** Three runs of each release alternated on an idle machine of 32 cores; [the figures of earlier releases](earlier-releases.md#faults) have the method.
 
 | Recoveries, s | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

@@ -20,3 +20,7 @@ A second set of machines:
 A third set:
 
 7. Near capacity, up to five of 12 servers ran at half their weight while the others were saturated. Does a faster return raise the goodput? Two clusters run both rules, and then swap them.
+
+A last set, on the final code:
+
+8. Which rates do 12 and 24 servers, and 8 with `objects`, hold from a cold start and through the faults? How does the highest rate follow the server count?
