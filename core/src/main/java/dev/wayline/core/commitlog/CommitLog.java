@@ -29,6 +29,12 @@ public final class CommitLog {
   /** Checkpoints that fall this many times behind close the log, which bounds a replay. */
   private static final int MAX_TAIL_FACTOR = 4;
 
+  /**
+   * A log that fills its usual tail sooner than this gets a longer one. Most messages have left by
+   * then, and so are never flushed. See journal/decisions/log-tail.md.
+   */
+  private static final long MIN_TAIL_MILLIS = 2000;
+
   /** An entry that takes this long beyond the usual latency closes the log. */
   private static final long ENTRY_TIMEOUT_MILLIS = 1500;
 
@@ -46,7 +52,7 @@ public final class CommitLog {
   /** A replay's work is measured in bytes, and each entry counts for this many more. */
   private final long entryOverheadBytes;
 
-  private final long maxTailBytes;
+  private final long usualTailBytes;
 
   /** In the order of their positions. */
   private final SequencedSet<Pin> pins = new LinkedHashSet<>();
@@ -58,6 +64,7 @@ public final class CommitLog {
   private long deletedCount;
   private long totalBytes;
   private long inFlightBytes;
+  private long lastEntryMillis;
   private long nextStartMillis;
   private long markerRequestMillis;
   private double dueCheckpointCount;
@@ -125,8 +132,9 @@ public final class CommitLog {
     this.loop = storage.loop();
     this.intervalMillis = intervalMillis;
     this.id = serverLogs.allocateId();
-    this.maxTailBytes = LogReplay.computeMaxTailBytes(storage.config());
-    this.entryOverheadBytes = maxTailBytes / LogReplay.MAX_TAIL_COUNT;
+    this.usualTailBytes = LogReplay.computeUsualTailBytes(storage.config());
+    this.lastEntryMillis = loop.getMonotonicMillis();
+    this.entryOverheadBytes = usualTailBytes / LogReplay.MAX_TAIL_COUNT;
   }
 
   public boolean isClosed() {
@@ -281,14 +289,22 @@ public final class CommitLog {
     scheduleEntry();
   }
 
-  /** Spreads one checkpoint of each root evenly over {@code maxTailBytes} of entries. */
+  /** Spreads one checkpoint of each root evenly over the tail. */
   private void requestCheckpoints(long addedBytes) {
     totalBytes += addedBytes;
+    long maxTailBytes = LogReplay.computeMaxTailBytes(storage.config(), pins.size());
     if (totalBytes - pins.getFirst().precedingBytes > MAX_TAIL_FACTOR * maxTailBytes) {
       close();
       return;
     }
-    dueCheckpointCount += (double) addedBytes * pins.size() / maxTailBytes;
+    long nowMillis = loop.getMonotonicMillis();
+    double tailFraction =
+        Math.clamp(
+            (double) (nowMillis - lastEntryMillis) / MIN_TAIL_MILLIS,
+            (double) addedBytes / maxTailBytes,
+            (double) addedBytes / usualTailBytes);
+    lastEntryMillis = nowMillis;
+    dueCheckpointCount += tailFraction * pins.size();
     if (dueCheckpointCount >= 1) {
       for (Pin pin : List.copyOf(pins)) {
         if (dueCheckpointCount >= 1 && pin.member.tryStartCheckpoint()) {

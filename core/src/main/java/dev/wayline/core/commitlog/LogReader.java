@@ -98,7 +98,8 @@ final class LogReader {
     MemoryPool pool = storage.stateMemory().getLoadLimit().getReadPool();
     this.memory = pool.openReservation();
     this.windowBytes =
-        Math.min(LogReplay.computeMaxTailBytes(storage.config()), pool.getCapacityBytes() / 4) / 2;
+        Math.min(LogReplay.computeUsualTailBytes(storage.config()), pool.getCapacityBytes() / 4)
+            / 2;
   }
 
   void addReplay(LogReplay replay) {

@@ -19,6 +19,9 @@ public final class LogReplay implements Cancellable {
   /** The entries that a load replays, if they are small. */
   static final int MAX_TAIL_COUNT = 128;
 
+  /** A root's part of a lengthened tail, as a multiple of {@code rootFlushBytes}. */
+  private static final int MAX_ROOT_TAIL_FACTOR = 40;
+
   final RootReplay root;
   long nextIndex;
 
@@ -52,11 +55,15 @@ public final class LogReplay implements Cancellable {
     this.onFailedRequest = onFailedRequest;
   }
 
-  /** The rows of the tail stay in memory until their roots' flushes. */
-  static long computeMaxTailBytes(NodeConfig config) {
+  static long computeUsualTailBytes(NodeConfig config) {
+    return computeMaxTailBytes(config, 0);
+  }
+
+  /** The rows of the tail stay in memory until their roots' flushes, which must remain short. */
+  static long computeMaxTailBytes(NodeConfig config, int rootCount) {
     long flushBytes = config.rootFlushBytes();
-    return Math.clamp(
-        config.limits().stateBytes() / 32, 16 * flushBytes, MAX_TAIL_COUNT * flushBytes);
+    int flushCount = Math.max(MAX_TAIL_COUNT, rootCount * MAX_ROOT_TAIL_FACTOR);
+    return Math.clamp(config.limits().stateBytes() / 32, 16 * flushBytes, flushCount * flushBytes);
   }
 
   @Override

@@ -55,6 +55,7 @@ final class CommitLogTest {
   private boolean isWriting = true;
   private boolean isRetrying = true;
   private int writerCount;
+  private int valueBytes = 100;
 
   @Test
   void busyShardsShareTheirWrites() {
@@ -104,6 +105,31 @@ final class CommitLogTest {
     script.scheduler.runForMillis(10_000);
 
     assertThat(listLogObjects()).isEmpty();
+  }
+
+  @Test
+  void logThatGrowsFastCheckpointsEachShardEveryTwoSecondsAndIsReplayed() {
+    valueBytes = 48 << 10;
+    startCluster(
+        Layout.PACKED,
+        1,
+        cluster -> cluster.setScenario(cluster.getScenario().withStateBytes(4L << 30)));
+    startWriters();
+    Multiset<String> writtenNames = HashMultiset.create();
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> {
+          if (request instanceof StoreRequest.Put put) {
+            writtenNames.add(put.name());
+          }
+          return true;
+        });
+
+    script.scheduler.runForMillis(6_000);
+
+    assertThat(writtenNames.count(getRootName("key0"))).as("checkpoints in 6 s").isBetween(2, 4);
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    stopLoadAndVerifyValues();
   }
 
   @ParameterizedTest
@@ -404,7 +430,7 @@ final class CommitLogTest {
   }
 
   private void writeValues(String key, long token, int sequence) {
-    ByteString value = script.clients.createPayload(100);
+    ByteString value = script.clients.createPayload(valueBytes);
     var put = PutStateRequest.newBuilder().setKey(key).setToken(token).setSequence(sequence);
     script
         .clients
