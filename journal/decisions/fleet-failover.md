@@ -1,7 +1,7 @@
 # The fleet's failover
 
 - Date: 2027-01-10
-- Summary: With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; without the first two it takes 4 to 6 s in place of 7 s and more, and still misses its 3 s.
+- Summary: With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and idle consumers' reconnections; it now takes about its limit of 3 s in `packed`, and over 10 s in `objects`.
 
 ## Problem
 
@@ -80,3 +80,34 @@ That run preceded the fix of the two connections after a return.
 | Handshakes on other threads | The survivors lack cores, not threads, and a resumed handshake has no signature to hand over |
 | A notice from an isolated server to its idle clients | It refuses their next call at once, and they would all connect in the same second |
 | Faster detection in Python | HTTP/1.1 has no ping. A frozen server still costs its calls up to 3 s |
+
+## A second pass
+
+A patch logged each slow call's time before and in its last attempt, and each handshake's duration. The runs had the whole fleet in `packed` on a quiet machine of 32 cores, a tenth of the preload, and faults of 7 to 9 s.
+They were stopped at the window's end, so **no history was checked,** and each recovery is an approximation of the bench's rule: over 4 slow calls in 100 ms. Each figure is one run. None had a failed call or a lost lease.
+
+| Fault | Where its time went |
+|---|---|
+| Pause | A moved call spent 300 ms before its ping, 250 ms on the ping, 170 ms on a handshake and 210 ms in its retry. So many ended just after the second that counts as slow, until the last long job had found out |
+| Isolation | The peers took over after 0.8 s, but the server refused nothing before 1.3 s. Then 3,000 accumulated calls and 4,000 idle workers reconnected at once, and the survivors were saturated for 2 s |
+| Kill | The same storm, and the generators: a connection costs a client about 1 ms, their ten loops lagged by 300 ms, and their compilers took 8 to 10 cores for 3 s |
+
+| Cumulative changes | Kill, s | Pause, s | Isolation, s |
+|---|--:|--:|--:|
+| Before, by the bench's own rule | 3.6 | 7.1 | 4.2 |
+| A ping after 250 ms, with a timeout of 150 ms, and no jitter before a moved call | 3.3 | 2.3 | 4.1 |
+| Four loops in each generator. This corrects the bench, and is no gain of the product | 2.9 | 2.9 | 4.4 |
+| An isolated server stops with the loss of its peers; requests of 256 KiB move; other changes to the servers | 3.6 | Not run | 3.9 |
+| An idle dequeue waits a third to all of eight times its wait so far, at most 3 s | 3.2 | Not run | 2.8 |
+
+The kills of the third and fourth rows differ by 0.7 s without a known cause, so that is the noise. The last two rows ran on one machine, and only they compare directly.
+With the last change the survivors had 6,500 new connections in a kill's first 2 s, in place of 8,300. It costs a lone consumer 1 to 3 s in a failover, in place of 0 to 2 s in Java and none in Python.
+
+**The ping timeout is now 200 ms, which was not measured.** Servers of 2 cores pause for up to 140 ms in a collection, and at 150 ms a kill in `objects` caused 2,000 suspicions of the survivors.
+Python has no ping, and still leaves a frozen server after 1 s at the earliest.
+
+**The limits are still at the edge in `packed`.** The last row's two faults had 9,550 waits of over 1.5 s, where all three may have 12,000. Many are tasks that were delivered to a poll on the lost server.
+The survivors use 7 to 8 of their 8 cores for 2.5 s, or about 0.4 ms for each connection beyond the cycles. Lowering the priority of the generators' compilers was not tried.
+**In `objects` a kill took 10.7 s,** with two servers at 7 to 8 cores throughout.
+
+The post-quantum key exchange is 0.3 ms of a client's 1 ms. It stays in resumed handshakes too, because the ticket key derives from the certificate's key, which that attacker could compute.

@@ -50,3 +50,19 @@ An interim `100 Continue` would be a true ping, but needs a timer for each reque
 
 `ResumptionTest.deliveriesExpireOnTimeWhenServersAreAdded` exceeded its 3,000 ms in 1 of 120 other random sequences, with 3,271. Roots still move at its deadline, and a move gives holders 3 s.
 `DelayedBacklogTest.drainNeedsNoReadForEachMessage` had 1,245 to 2,993 of its 3,000 reads in eight. Neither was changed.
+
+## Later runs
+
+[The failover](../decisions/fleet-failover.md#a-second-pass) and [the total crash](../decisions/total-crash.md) have their own accounts, and the method.
+`slow-server.json` in `packed` ran once with its three faults at full length, in 175 s. It had no failed call or lost lease.
+
+| Fault | Weight 0 after, s | Recovery, s | Waits of over 1.5 s |
+|---|--:|--:|--:|
+| Throttled | 1.4 | 3.1 | 3,042, and 2,352 later, when it probed and relapsed |
+| Distant | 1.2 | 3.2 | 2,268 |
+| Flapping | 1.0 | 2.7 | 1,798 |
+
+Those 9,460 waits are 0.6% of the whole file's cycles, so its p99 would be within 1.5 s. The earlier 2.7 s was the p99 of only the 40 s around one fault.
+The same fault took 4.0 s before the latest changes to the weights, in one run.
+
+A dead holder's key is still free 6 to 8 s late when writes take 900 ms. Each commit is a stall with a grace period of 2.5 s, and I found no shorter rule that protects a renewal as well.
