@@ -32,8 +32,22 @@ final class Simulations {
 
   static Simulation createSimulation(
       long seed, Layout layout, int serverCount, int shardCount, Consumer<Cluster> prepareCluster) {
-    return new Simulation(
+    return createSimulation(
         new VirtualScheduler(new RandomSource(seed), null, null),
+        layout,
+        serverCount,
+        shardCount,
+        prepareCluster);
+  }
+
+  static Simulation createSimulation(
+      VirtualScheduler scheduler,
+      Layout layout,
+      int serverCount,
+      int shardCount,
+      Consumer<Cluster> prepareCluster) {
+    return new Simulation(
+        scheduler,
         new Scenario(
             layout,
             serverCount,

@@ -15,19 +15,23 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Derives this server's {@link Placement}, and maintains the table that it starts from. Once the
- * owners are stable, the first of them publishes its placement as the next table. That moves
+ * Derives this server's {@link Placement}, and maintains the table that it starts from. Soon after
+ * a change of the owners, the first of them publishes its placement as the next table. That moves
  * nothing, and makes the next change of owners as small as it can be. While some loops are
  * saturated, it also publishes tables that even out the loops' loads.
  */
 public final class PlacementPlanner {
-  private static final int STABLE_TICK_COUNT = 5;
+  /**
+   * By then the servers agree on the change. Further changes must not postpone the table, because
+   * each of them moves again most of the slots that have moved since the last one.
+   */
+  private static final int PUBLICATION_DELAY_TICK_COUNT = 5;
 
   /**
    * By then every server has the table of the last change. An earlier change of a weight would
    * start from the previous table, and move most of the same slots again.
    */
-  public static final int PUBLICATION_TICK_COUNT = STABLE_TICK_COUNT + 3;
+  public static final int PUBLICATION_TICK_COUNT = PUBLICATION_DELAY_TICK_COUNT + 3;
 
   /** By then every server has measured a whole period since the last change. */
   private static final int BALANCING_TICK_COUNT = 2 * SlotLoads.PERIOD_TICK_COUNT + 3;
@@ -53,6 +57,9 @@ public final class PlacementPlanner {
   private boolean hasNewTable;
   private boolean hasMovedSlots;
   private int stableTickCount;
+
+  /** Until the next publication, or 0 if no change waits for one. */
+  private int remainingTickCount;
 
   public PlacementPlanner(String address, ShardMap shardMap) {
     this.address = address;
@@ -84,6 +91,9 @@ public final class PlacementPlanner {
       placement = Placement.fromTable(table, slotCount, owners);
       hasNewTable = false;
       stableTickCount = 0;
+      if (remainingTickCount == 0) {
+        remainingTickCount = PUBLICATION_DELAY_TICK_COUNT;
+      }
     }
     return placement;
   }
@@ -99,6 +109,8 @@ public final class PlacementPlanner {
   public void countTick(RandomGenerator random, Supplier<List<Heartbeat>> heartbeats) {
     List<Owner> owners = placement.getOwners();
     stableTickCount++;
+    boolean isPublicationDue = remainingTickCount == 1;
+    remainingTickCount = Math.max(0, remainingTickCount - 1);
     hasMovedSlots = false;
     if (owners.isEmpty() || !owners.getFirst().address().equals(address)) {
       return;
@@ -107,8 +119,7 @@ public final class PlacementPlanner {
       saturatedTicks.clear();
     }
     saturatedTicks.addAll(listSaturatedAddresses(heartbeats.get()));
-    if (stableTickCount == STABLE_TICK_COUNT
-        && !placement.toTable(table.getVersion()).equals(table)) {
+    if (isPublicationDue && !placement.toTable(table.getVersion()).equals(table)) {
       publishTable(placement, random);
     } else if (stableTickCount % BALANCING_TICK_COUNT == 0) {
       Placement balanced = balanceLoads(heartbeats.get());
