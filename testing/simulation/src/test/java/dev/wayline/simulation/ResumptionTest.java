@@ -32,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnumSource(Layout.class)
 final class ResumptionTest {
   private static final long MAX_DELAY_MILLIS = 3_000;
+  private static final long MAX_DELAY_WITHOUT_GRACE_MILLIS = 1_500;
+  private static final int VISIBILITY_MILLIS = 60_000;
   private static final String SINK_QUEUE = "sink";
 
   private final ScriptedCluster script;
@@ -87,26 +89,40 @@ final class ResumptionTest {
     script.clients.checkFinalHistory();
   }
 
+  /** The last server has its roots over 3 s before the deadline, so no grace period applies. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deliveriesExpireOnTimeWhenServersAreAdded(boolean areTasks, TestReporter reporter) {
-    script.enqueueMessages(
-        IntStream.range(0, 20).mapToObj(index -> areTasks ? "key" + index : "").toList());
-    var dequeue = newDequeue(QUEUE).setMaxMessages(20).setVisibilityMs(60_000);
-    assertThat(script.dequeueMessages(dequeue)).hasSize(20);
-    for (int index = 1; index <= 5; index++) {
-      String address = "added" + index + ":1";
-      script.scheduler.scheduleMillis(11_000L * index, () -> script.cluster.startServer(address));
-    }
-    List<Delivery> redeliveries = new ArrayList<>();
-    script.startConsumer(
-        dequeue,
-        deliveries -> {
-          redeliveries.addAll(deliveries);
-          return script.createAck(QUEUE, deliveries);
-        });
+    long delayMillis =
+        measureExpiryDelay(
+            areTasks,
+            () -> {
+              for (int index = 1; index <= 5; index++) {
+                String address = "added" + index + ":1";
+                script.scheduler.scheduleMillis(
+                    8_000L * index, () -> script.cluster.startServer(address));
+              }
+            });
 
-    long delayMillis = script.measureMillisUntil(() -> redeliveries.size() == 20) - 60_000;
+    reporter.publishEntry("delay_ms", Long.toString(delayMillis));
+    assertThat(delayMillis).isLessThan(MAX_DELAY_WITHOUT_GRACE_MILLIS);
+  }
+
+  /** A move gives holders 3 s, which end 1 s after the deadline. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliveriesExpireOnTimeWhenTheirRootsHaveJustMoved(boolean areTasks, TestReporter reporter) {
+    long delayMillis =
+        measureExpiryDelay(
+            areTasks,
+            () -> {
+              for (ServerProcess server : script.cluster.getProcesses().subList(0, 2)) {
+                script.scheduler.scheduleMillis(
+                    VISIBILITY_MILLIS - 2_000, () -> stopServer(server, Stop.GRACEFUL_STOP));
+              }
+              script.cluster.restrictClientsTo(
+                  script.cluster.getProcesses().getLast().getAddress());
+            });
 
     reporter.publishEntry("delay_ms", Long.toString(delayMillis));
     assertThat(delayMillis).isLessThan(MAX_DELAY_MILLIS);
@@ -144,6 +160,23 @@ final class ResumptionTest {
   static Stream<Arguments> listStops() {
     return Arrays.stream(Stop.values())
         .flatMap(stop -> Stream.of(0, 1, 2).map(index -> Arguments.of(index, stop)));
+  }
+
+  /** Returns how long after their deadline the last of 20 deliveries is delivered again. */
+  private long measureExpiryDelay(boolean areTasks, Runnable scheduleMoves) {
+    script.enqueueMessages(
+        IntStream.range(0, 20).mapToObj(index -> areTasks ? "key" + index : "").toList());
+    var dequeue = newDequeue(QUEUE).setMaxMessages(20).setVisibilityMs(VISIBILITY_MILLIS);
+    assertThat(script.dequeueMessages(dequeue)).hasSize(20);
+    scheduleMoves.run();
+    List<Delivery> redeliveries = new ArrayList<>();
+    script.startConsumer(
+        dequeue,
+        deliveries -> {
+          redeliveries.addAll(deliveries);
+          return script.createAck(QUEUE, deliveries);
+        });
+    return script.measureMillisUntil(() -> redeliveries.size() == 20) - VISIBILITY_MILLIS;
   }
 
   private void stopServer(ServerProcess server, Stop stop) {
