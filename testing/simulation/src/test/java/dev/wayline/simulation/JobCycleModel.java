@@ -82,6 +82,16 @@ public final class JobCycleModel {
     if (options.pauseIntervalMillis > 0) {
       client.scheduler.scheduleMillis(FIRST_PAUSE_MILLIS, () -> pauseServers(0));
     }
+    if (options.lostServerCount > 0) {
+      client.scheduler.scheduleMillis(
+          1000L * options.lossSecond,
+          () ->
+              simulation.cluster.getProcesses().stream()
+                  .limit(options.lostServerCount)
+                  .forEach(client::destroyServer));
+      client.scheduler.scheduleMillis(
+          1000L * options.returnSecond, simulation.cluster::startAllServers);
+    }
     if (options.doublingSecond > 0) {
       client.scheduler.scheduleMillis(
           1000L * options.doublingSecond,

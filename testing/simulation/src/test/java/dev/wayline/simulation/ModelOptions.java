@@ -41,6 +41,15 @@ final class ModelOptions {
   @Option(names = "--pause", description = "The longest such pause in ms. The shortest is half.")
   int pauseMillis = 2500;
 
+  @Option(names = "--lost-servers", description = "The first N are lost with their machines.")
+  int lostServerCount;
+
+  @Option(names = "--loss-second")
+  int lossSecond = 30;
+
+  @Option(names = "--return-second", description = "When the lost servers start again.")
+  int returnSecond = 45;
+
   @Option(names = "--shards")
   int shardCount = 64;
 
