@@ -1,7 +1,7 @@
 # A shard count that follows the cluster
 
 - Date: 2027-01-10
-- Summary: Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops; a step still stalls in a cluster near its capacity.
+- Summary: Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops.
 
 ## Problem
 
@@ -133,7 +133,8 @@ So the default stays 64.
 
 ## What remains
 
-- A change of the source's owner restarts its copy. That can stall a step under load, as above. A bucket with a hundred times the fleet's keys needs a quiet half hour for each shard (calculated).
+[A later change](resharding-under-load.md) removed the stall, and made a copy continue under a new owner.
+
 - A damaged segment stops its shard's move, and with it further changes of the count.
 - A backup is refused if the servers stopped within a shard's pause.
 - Groups stay in the first shards, and no bucket shrinks below that count.

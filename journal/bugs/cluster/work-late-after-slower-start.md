@@ -13,3 +13,10 @@ Both cases failed before, and the test is unchanged.
 
 The test's 3 s are tighter than what the documents promise: a move just before a deadline alone gives 3 s of grace. With seeds 1 to 40 in place of the test's seed, the first case still exceeds it once (4 times before), and the second 3 times, by at most 85 ms (3 times before, by up to 906 ms).
 In 0.3.0 neither does; its added server takes the key about 1 s earlier.
+
+## The test was wrong
+
+With 150 other seeds, 3 of 600 cases exceeded the 3 s, by up to 263 ms. The last added server still took roots at the deadline. A move gives holders 3 s, and the redelivery needs its commits after that.
+
+The case is now two. In one, the servers have joined before the deadline, and the limit is 1.5 s; 600 cases took at most 1.2 s. In the other, two servers stop 2 s before it, and the limit stays 3 s; 283 cases took at most 2.7 s.
+My first limits left out that 20 redeliveries take up to 1.2 s by themselves: 1 s for the first case, and a stop 1 s before the deadline in the second.
