@@ -72,6 +72,13 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>com.azure</groupId>
+        <artifactId>azure-sdk-bom</artifactId>
+        <version>1.3.8</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
         <version>6.1.3</version>
@@ -268,6 +275,7 @@
               <AWS_SECRET_ACCESS_KEY>wayline-test-secret</AWS_SECRET_ACCESS_KEY>
               <AWS_REGION>us-east-1</AWS_REGION>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+              <AZURE_STORAGE_KEY>d2F5bGluZS10ZXN0LXNlY3JldA==</AZURE_STORAGE_KEY>
             </environmentVariables>
           </configuration>
         </plugin>

@@ -7,7 +7,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>wayline-store</artifactId>
-  <description>The S3 adapter and the store probe</description>
+  <description>The store adapters and the store probe</description>
 
   <dependencies>
     <dependency>
@@ -17,6 +17,39 @@
     <dependency>
       <groupId>dev.wayline</groupId>
       <artifactId>wayline-transport</artifactId>
+    </dependency>
+    <!-- The default client needs Netty 4.1. The other exclusions serve only desktop sign-ins. -->
+    <dependency>
+      <groupId>com.azure</groupId>
+      <artifactId>azure-identity</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>com.azure</groupId>
+          <artifactId>azure-core-http-netty</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>com.microsoft.azure</groupId>
+          <artifactId>msal4j-persistence-extension</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>net.java.dev.jna</groupId>
+          <artifactId>jna-platform</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.azure</groupId>
+      <artifactId>azure-storage-common</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>com.azure</groupId>
+          <artifactId>azure-core-http-netty</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.azure</groupId>
+      <artifactId>azure-core-http-jdk-httpclient</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.code.gson</groupId>

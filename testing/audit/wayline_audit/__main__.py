@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .checks import check_directory
 from .client import Credentials
-from .cluster import Cluster, MinioCluster
+from .cluster import EXTERNAL_CLUSTERS, Cluster, ExternalCluster
 from .counters import sum_counters
 from .faults import FAULT_PLANS, MILD_STORE_FAULTS, inject_faults, restore_backup
 from .load import run_load
@@ -25,15 +25,17 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
     # In a checkout this builds, which must not count towards the first process's start timeout.
     subprocess.run([options.launcher, "--version"], check=True)
     plan = FAULT_PLANS[options.faults]
-    cluster_type = MinioCluster if options.minio else Cluster
+    cluster_type = EXTERNAL_CLUSTERS.get(options.store, Cluster)
     with closing(
         cluster_type(
             options.launcher, options.layout, directory, options.libfaketime, options.store_count
         )
     ) as cluster:
-        if isinstance(cluster, MinioCluster):
-            cluster.use_executable(options.minio)
+        if isinstance(cluster, ExternalCluster):
+            cluster.use_executable(getattr(options, options.store))
             plan = plan.exclude_simulator_faults()
+            if not cluster.SURVIVES_KILL:
+                plan = plan.exclude_store_kills()
         else:
             for store in cluster.stores:
                 store.command += [f"--tags={options.tags}", f"--profile={options.profile}"]
@@ -129,9 +131,9 @@ def parse_options() -> argparse.Namespace:
         default="/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
         help="version 0.9.10 or later, or empty for correct wall clocks; default: %(default)s",
     )
-    local.add_argument(
-        "--minio", type=parse_existing_file, help="this MinIO executable is the store"
-    )
+    stores = local.add_mutually_exclusive_group()
+    for name in EXTERNAL_CLUSTERS:
+        stores.add_argument(f"--{name}", type=parse_existing_file, help="the store's executable")
     local.add_argument("--tls", action="store_true", help="servers use TLS; needs openssl")
     local.add_argument("--authenticate", action="store_true", help="servers need a bearer token")
     local.add_argument(
@@ -146,10 +148,11 @@ def parse_options() -> argparse.Namespace:
     check.add_argument("output", type=Path, help="the directory with history.jsonl")
     options = parser.parse_args()
     if options.command == "local":
-        if options.minio and not FAULT_PLANS[options.faults].exclude_simulator_faults().faults:
-            parser.error(f"--faults {options.faults} needs the simulator, and excludes --minio")
-        if options.minio and options.store_count > 1:
-            parser.error("--store-count above 1 needs the simulator, and excludes --minio")
+        options.store = next((name for name in EXTERNAL_CLUSTERS if getattr(options, name)), "")
+        if options.store and not FAULT_PLANS[options.faults].exclude_simulator_faults().faults:
+            parser.error(f"--faults {options.faults} needs the simulator, not --{options.store}")
+        if options.store and options.store_count > 1:
+            parser.error(f"--store-count above 1 needs the simulator, not --{options.store}")
         if options.tls and options.libfaketime:
             parser.error('--tls needs --libfaketime "": wrong clocks invalidate the certificate')
     return options

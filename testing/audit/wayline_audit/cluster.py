@@ -1,6 +1,9 @@
 """A durable store and three servers on loopback, with a proxy on every link between them."""
 
+import base64
 import contextlib
+import email.utils
+import hmac
 import http.client
 import json
 import os
@@ -17,14 +20,12 @@ from .history import Json
 from .proxy import HOST, Proxy
 
 SERVER_COUNT = 3
-STORE_FLAG = "--store=s3://wayline/local"
-RESTORED_STORE_FLAG = "--store=s3://wayline/restored"
-BACKUP_URL = "s3://wayline/backup"
 START_TIMEOUT_SECONDS = 180
 ENVIRONMENT = {
     "AWS_ACCESS_KEY_ID": "audit",
     "AWS_SECRET_ACCESS_KEY": "audit-secret",
     "AWS_EC2_METADATA_DISABLED": "true",
+    "AZURE_STORAGE_KEY": base64.b64encode(b"audit-secret").decode(),
     # Processes are short-lived, so optimizing compilation would take most of their CPU time.
     "WAYLINE_JAVA_OPTS": "-Xmx2g -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1",
 }
@@ -53,7 +54,7 @@ class Process:
         self.environment = ENVIRONMENT | {
             name: value
             for name, value in os.environ.items()
-            if not name.startswith(("AWS_", "MINIO_", "WAYLINE_"))
+            if not name.startswith(("AWS_", "AZURE_", "MINIO_", "WAYLINE_"))
         }
         self.log_path = log_path
         # Held by the fault that stops or freezes this process.
@@ -100,7 +101,6 @@ class Server(Process):
         self._clock_path = log_path.with_suffix(".clock")
         self.set_clock_offset(0)
         self.command += [
-            STORE_FLAG,
             format_endpoint_flag(self.store_proxies),
             f"--advertise={self.peer_proxy.address}",
             "--cleanup-interval-ms=3000",
@@ -123,6 +123,8 @@ class Server(Process):
 
 
 class Cluster:
+    BUCKET_URL = "s3://wayline"
+
     def __init__(
         self, launcher: Path, layout: str, directory: Path, libfaketime: str, store_count: int
     ) -> None:
@@ -138,6 +140,9 @@ class Cluster:
             Server(launcher, directory / f"server-{index}.log", self.stores, libfaketime)
             for index in range(SERVER_COUNT)
         ]
+        self._store_flag = f"--store={self.BUCKET_URL}/local"
+        for server in self.servers:
+            server.command.append(self._store_flag)
         self._launcher = launcher
         self._layout = layout
         self._directory = directory
@@ -183,14 +188,16 @@ class Cluster:
                     raise RuntimeError(f"set_faults({faults}) failed: {response.read()!r}")
 
     def initialize_bucket(self) -> None:
-        self._run_command("init", f"--layout={self._layout}", "--shards=4", STORE_FLAG)
+        self._run_command("init", f"--layout={self._layout}", "--shards=4", self._store_flag)
 
     def replace_bucket_with_backup(self) -> None:
         """The servers must be stopped. They use the restored bucket from their next start."""
-        self._run_command("backup", STORE_FLAG, f"--to={BACKUP_URL}")
-        self._run_command("restore", RESTORED_STORE_FLAG, f"--from={BACKUP_URL}")
+        backup_url = f"{self.BUCKET_URL}/backup"
+        restored_flag = f"--store={self.BUCKET_URL}/restored"
+        self._run_command("backup", self._store_flag, f"--to={backup_url}")
+        self._run_command("restore", restored_flag, f"--from={backup_url}")
         for server in self.servers:
-            server.command[server.command.index(STORE_FLAG)] = RESTORED_STORE_FLAG
+            server.command[server.command.index(self._store_flag)] = restored_flag
 
     def _run_command(self, *arguments: str) -> None:
         command = [str(self._launcher), *arguments, format_endpoint_flag(self.stores)]
@@ -212,9 +219,23 @@ class Cluster:
             process.kill_process()
 
 
-class MinioCluster(Cluster):
-    """MinIO has no fault injection of its own, so it is only killed and disconnected."""
+class ExternalCluster(Cluster):
+    """Its store has no fault injection of its own, so it is only killed and disconnected."""
 
+    SURVIVES_KILL = True
+
+    def use_executable(self, executable: Path) -> None:
+        raise NotImplementedError
+
+    def start_store(self, store: Process, faults: Json) -> None:
+        store.start_process()
+        store.wait_until_listening()
+
+    def set_store_faults(self, faults: Json) -> None:
+        pass
+
+
+class MinioCluster(ExternalCluster):
     def use_executable(self, executable: Path) -> None:
         [store] = self.stores
         data_directory = self._directory / "store"
@@ -224,9 +245,45 @@ class MinioCluster(Cluster):
         store.command += [f"--certs-dir={self._directory / 'certs'}", str(data_directory)]
         store.environment |= MINIO_ENVIRONMENT
 
-    def start_store(self, store: Process, faults: Json) -> None:
-        store.start_process()
-        store.wait_until_listening()
 
-    def set_store_faults(self, faults: Json) -> None:
-        pass
+class CephCluster(ExternalCluster):
+    def use_executable(self, executable: Path) -> None:
+        [store] = self.stores
+        store.command = [str(executable), str(store.port), str(self._directory / "store")]
+
+
+class AzuriteCluster(ExternalCluster):
+    BUCKET_URL = "azure://audit/wayline"
+    # It saves its index of blobs only every few seconds.
+    SURVIVES_KILL = False
+
+    def use_executable(self, executable: Path) -> None:
+        [store] = self.stores
+        store.command = [str(executable), f"--blobPort={store.port}"]
+        store.command += [f"--blobHost={HOST}", "--silent", "--inMemoryPersistence"]
+        store.environment |= {
+            "AZURITE_ACCOUNTS": f"audit:{ENVIRONMENT['AZURE_STORAGE_KEY']}",
+            "WAYLINE_ALLOW_UNSYNCED_STORE": "true",
+        }
+
+    def initialize_bucket(self) -> None:
+        headers = {"x-ms-date": email.utils.formatdate(usegmt=True), "x-ms-version": "2021-12-02"}
+        # The signature covers 11 standard headers, which are all absent.
+        lines = ["PUT", *[""] * 11, *(f"{name}:{value}" for name, value in headers.items())]
+        lines += ["/audit/audit/wayline", "restype:container"]
+        key = base64.b64decode(ENVIRONMENT["AZURE_STORAGE_KEY"])
+        signature = base64.b64encode(hmac.digest(key, "\n".join(lines).encode(), "sha256"))
+        headers["Authorization"] = f"SharedKey audit:{signature.decode()}"
+        with contextlib.closing(http.client.HTTPConnection(self.stores[0].address)) as connection:
+            connection.request("PUT", "/audit/wayline?restype=container", headers=headers)
+            response = connection.getresponse()
+            if response.status != 201:
+                raise RuntimeError(f"cannot create the container: {response.read()!r}")
+        super().initialize_bucket()
+
+
+EXTERNAL_CLUSTERS: dict[str, type[ExternalCluster]] = {
+    "minio": MinioCluster,
+    "ceph": CephCluster,
+    "azurite": AzuriteCluster,
+}

@@ -188,6 +188,9 @@ class FaultPlan:
         faults = [fault for fault in self.faults if fault not in (degrade_store, interrupt_store)]
         return replace(self, faults=faults)
 
+    def exclude_store_kills(self) -> "FaultPlan":
+        return replace(self, faults=[fault for fault in self.faults if fault is not kill_store])
+
 
 FAULT_PLANS = {
     "mixed": FaultPlan(

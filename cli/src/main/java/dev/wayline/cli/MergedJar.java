@@ -53,7 +53,8 @@ final class MergedJar {
 
   private static void addEntry(
       Map<String, ByteArrayOutputStream> contents, String name, byte[] bytes) {
-    if (name.endsWith("/") || name.equals("META-INF/MANIFEST.MF")) {
+    // A signature covers its own jar's manifest, so it would be invalid here.
+    if (name.endsWith("/") || name.matches("META-INF/[^/]*\\.(MF|SF|RSA|DSA|EC)")) {
       return;
     }
     ByteArrayOutputStream content =

@@ -9,7 +9,7 @@ import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
 import dev.wayline.store.StoreMeasurement.Summary;
-import dev.wayline.store.s3.BucketSettings;
+import dev.wayline.store.http.BucketSettings;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,9 +115,9 @@ public final class DoctorCommand implements Callable<Integer> {
           new StoreMeasurement(standalone.getStore(), objects, index, notFoundTimeout)
               .measureOperations());
       String name = objects.createName(objects.selectShard(index, 0));
-      StoreQueries.fetchSettingHeaders(standalone.getStore(), name)
+      StoreQueries.fetchBucketSettings(standalone.getStore(), name)
           .join()
-          .map(BucketSettings::listWarnings)
+          .map(BucketSettings::warnings)
           .ifPresent(warnings::addAll);
     }
     if (objects.deleteObjects() instanceof Failed failed) {

@@ -12,12 +12,15 @@ import java.net.URISyntaxException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The location of a store. Invalid values throw {@link IllegalArgumentException}.
  *
+ * @param bucket the bucket, or Azure's container
  * @param prefix empty, or a path that ends with a slash
- * @param endpoints the S3-compatible servers over which names are sharded; empty for Amazon S3
+ * @param endpoints the servers over which names are sharded; empty for Amazon S3 or Azure itself
+ * @param azureAccount the storage account; null for an S3 store
  */
 public record StoreConfig(
     String bucket,
@@ -25,13 +28,18 @@ public record StoreConfig(
     List<URI> endpoints,
     String region,
     Encryption encryption,
-    Addressing addressing) {
+    Addressing addressing,
+    @Nullable String azureAccount) {
   private static final int MAX_PREFIX_BYTES = 256;
 
   /** Names are sharded by one hexadecimal digit. */
   private static final int MAX_ENDPOINT_COUNT = 16;
 
-  private static final Pattern STORE_URL = Pattern.compile("s3://([^/@:]*)(?:/(.*?)/?)?");
+  private static final String AZURE_SCHEME = "azure://";
+  private static final URI AZURE_URL = URI.create("https://blob.core.windows.net");
+  private static final Pattern STORE_URL =
+      Pattern.compile("(?:s3://|azure://([^/@:]*)/)([^/@:]*)(?:/(.*?)/?)?");
+  private static final Pattern AZURE_ACCOUNT = Pattern.compile("[a-z0-9]{3,24}");
   private static final Pattern BUCKET = Pattern.compile("[a-zA-Z0-9][a-zA-Z0-9._-]{0,254}");
   private static final Pattern REGION = Pattern.compile("[a-zA-Z0-9_-]{1,64}");
 
@@ -56,6 +64,9 @@ public record StoreConfig(
         MAX_ENDPOINT_COUNT,
         endpoints.size());
     endpoints.forEach(StoreConfig::checkEndpoint);
+    if (azureAccount != null) {
+      checkAzureLocation(azureAccount, bucket, prefix, encryption);
+    }
     boolean needsVirtualHost =
         endpoints.isEmpty() ? addressing.usesFips() : addressing.usesVirtualHost();
     checkArgument(
@@ -68,34 +79,77 @@ public record StoreConfig(
         "--store-virtual-host needs an endpoint with a host name, not an IP address");
   }
 
-  /** Parses {@code s3://bucket/prefix}. Errors omit the URLs, which may contain a password. */
+  private static void checkAzureLocation(
+      String account, String container, String prefix, Encryption encryption) {
+    checkArgument(
+        AZURE_ACCOUNT.matcher(account).matches(),
+        "the storage account's name must have 3 to 24 lowercase letters and digits, got '%s'",
+        account);
+    checkArgument(
+        Addressing.isDnsLabel(container) && !container.contains("--"),
+        "the container's name must have 3 to 63 lowercase letters, digits and single hyphens, got '%s'",
+        container);
+    // Azure may change these, after which a listing would not match the prefix.
+    checkArgument(
+        !prefix.contains("\\") && !prefix.contains("./"),
+        "the store prefix '%s' has a backslash or a segment that ends with '.'",
+        prefix);
+    checkArgument(
+        encryption.equals(Encryption.BUCKET_DEFAULT),
+        "--store-encryption is for S3; set Azure's encryption on the storage account");
+  }
+
+  static boolean isAzureUrl(String storeUrl) {
+    return storeUrl.strip().startsWith(AZURE_SCHEME);
+  }
+
+  /**
+   * Parses {@code s3://bucket/prefix} or {@code azure://account/container/prefix}. Errors omit the
+   * URLs, which may contain a password.
+   */
   public static StoreConfig parse(String storeUrl, List<String> endpointUrls, String region) {
     Matcher matcher = STORE_URL.matcher(storeUrl.strip());
-    checkArgument(matcher.matches(), "the store URL must have the form s3://bucket[/prefix]");
-    String path = matcher.group(2);
+    checkArgument(
+        matcher.matches(),
+        "the store URL must have the form s3://bucket[/prefix] or azure://account/container[/prefix]");
+    String path = matcher.group(3);
     return new StoreConfig(
-        matcher.group(1),
+        matcher.group(2),
         path == null || path.isEmpty() ? "" : path + "/",
         endpointUrls.stream().map(StoreConfig::parseEndpoint).toList(),
         region.strip(),
         Encryption.BUCKET_DEFAULT,
-        Addressing.DEFAULT);
+        Addressing.DEFAULT,
+        matcher.group(1));
   }
 
   StoreConfig withEncryption(Encryption newEncryption) {
-    return new StoreConfig(bucket, prefix, endpoints, region, newEncryption, addressing);
+    return new StoreConfig(
+        bucket, prefix, endpoints, region, newEncryption, addressing, azureAccount);
   }
 
   StoreConfig withAddressing(Addressing newAddressing) {
-    return new StoreConfig(bucket, prefix, endpoints, region, encryption, newAddressing);
+    return new StoreConfig(
+        bucket, prefix, endpoints, region, encryption, newAddressing, azureAccount);
   }
 
   public String getUrl() {
-    return "s3://" + bucket + "/" + prefix;
+    return (azureAccount == null ? "s3://" : AZURE_SCHEME + azureAccount + "/")
+        + bucket
+        + "/"
+        + prefix;
   }
 
   List<Endpoint> listEndpoints() {
-    return addressing.listEndpoints(bucket, region, endpoints);
+    if (azureAccount == null) {
+      return addressing.listEndpoints(bucket, region, endpoints);
+    }
+    // An account is addressed as an S3 bucket is, and the container follows in the path.
+    boolean usesVirtualHost = endpoints.isEmpty() || addressing.usesVirtualHost();
+    return (endpoints.isEmpty() ? List.of(AZURE_URL) : endpoints)
+        .stream()
+            .map(url -> Endpoint.fromUrl(url, azureAccount, usesVirtualHost).appendPath(bucket))
+            .toList();
   }
 
   private static URI parseEndpoint(String url) {

@@ -1,6 +1,8 @@
 package dev.wayline.store;
 
 import dev.wayline.core.port.ObjectStore;
+import dev.wayline.store.azure.AzureCredentialsProvider;
+import dev.wayline.store.azure.AzureService;
 import dev.wayline.store.http.ClientLimits;
 import dev.wayline.store.http.CredentialsCache;
 import dev.wayline.store.http.HttpClient;
@@ -33,12 +35,18 @@ public final class StoreFactory implements AutoCloseable {
 
   /** Creates the factory of a server, whose clients need file descriptors too. */
   public StoreFactory(StoreConfig config, DescriptorBudget descriptors) {
-    this(
-        config,
-        S3Service.loadDefaultCredentials(),
-        SslContextBuilder.forClient(),
-        ClientLimits.DEFAULT,
-        descriptors);
+    client =
+        new HttpClient(
+            config.listEndpoints(),
+            SslContextBuilder.forClient(),
+            ClientLimits.DEFAULT,
+            descriptors);
+    String account = config.azureAccount();
+    service =
+        account == null
+            ? createS3Service(config, S3Service.loadDefaultCredentials())
+            : new AzureService(
+                config.prefix(), new AzureCredentialsProvider(account, System.getenv()));
   }
 
   StoreFactory(
@@ -56,14 +64,20 @@ public final class StoreFactory implements AutoCloseable {
       ClientLimits limits,
       DescriptorBudget descriptors) {
     client = new HttpClient(config.listEndpoints(), tls, limits, descriptors);
-    service =
-        new S3Service(
-            new S3Bucket(
-                config.prefix(),
-                config.region(),
-                config.encryption(),
-                !config.endpoints().isEmpty()),
-            credentials);
+    service = createS3Service(config, credentials);
+  }
+
+  StoreFactory(HttpClient client, StoreService service) {
+    this.client = client;
+    this.service = service;
+  }
+
+  private static StoreService createS3Service(
+      StoreConfig config, CredentialsCache<AwsCredentials> credentials) {
+    return new S3Service(
+        new S3Bucket(
+            config.prefix(), config.region(), config.encryption(), !config.endpoints().isEmpty()),
+        credentials);
   }
 
   /** Creates a factory for a store that checks no signature. It consults no credential source. */

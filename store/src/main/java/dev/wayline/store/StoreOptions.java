@@ -4,12 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Lists;
 import dev.wayline.store.s3.Addressing;
 import dev.wayline.store.s3.Encryption;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,7 +34,8 @@ public final class StoreOptions {
       paramLabel = "URL",
       required = true,
       defaultValue = "${env:WAYLINE_STORE}",
-      description = "The bucket and prefix, as s3://bucket/prefix. Env: WAYLINE_STORE.")
+      description =
+          "The bucket and prefix, as s3://bucket/prefix or azure://account/container/prefix. Env: WAYLINE_STORE.")
   private @Nullable String storeUrl;
 
   @Option(
@@ -44,16 +44,16 @@ public final class StoreOptions {
       split = ",",
       defaultValue = "${env:WAYLINE_STORE_ENDPOINT}",
       description =
-          "An S3-compatible server, as http[s]://host[:port]. Objects are sharded over several"
+          "Another server than the cloud's, as http[s]://host[:port]. Objects are sharded over several"
               + " endpoints, so their order must never change. Default: AWS_ENDPOINT_URL_S3,"
-              + " AWS_ENDPOINT_URL, or else Amazon S3. Env: WAYLINE_STORE_ENDPOINT.")
+              + " AWS_ENDPOINT_URL, or else Amazon S3 or Azure. Env: WAYLINE_STORE_ENDPOINT.")
   private @Nullable List<String> endpointUrls;
 
   @Option(
       names = "--store-virtual-host",
       defaultValue = "${env:WAYLINE_STORE_VIRTUAL_HOST:-false}",
       description =
-          "Addresses the bucket as BUCKET.HOST at --store-endpoint, in place of HOST/BUCKET. Env: WAYLINE_STORE_VIRTUAL_HOST.")
+          "Addresses the bucket as BUCKET.HOST at --store-endpoint, in place of HOST/BUCKET; on Azure, the account. Env: WAYLINE_STORE_VIRTUAL_HOST.")
   private boolean usesVirtualHost;
 
   @Option(
@@ -86,48 +86,65 @@ public final class StoreOptions {
   }
 
   StoreConfig toConfig(Map<String, String> environment) {
-    List<String> endpoints = requireNonNullElse(endpointUrls, listAwsEndpoints(environment));
+    return reportInvalidOption(
+        () ->
+            createConfig(
+                    requireNonNull(storeUrl), endpointUrls, region, usesVirtualHost, environment)
+                .withEncryption(new Encryption(encryption, kmsKeyId)));
+  }
+
+  /**
+   * Returns the configuration of a second store. If it has the same service, null means this one's
+   * endpoints or region.
+   */
+  public StoreConfig toConfig(
+      String otherUrl, @Nullable List<String> otherEndpointUrls, @Nullable String otherRegion) {
+    StoreConfig config = toConfig();
+    if (StoreConfig.isAzureUrl(otherUrl) != (config.azureAccount() != null)) {
+      return reportInvalidOption(
+          () -> createConfig(otherUrl, otherEndpointUrls, otherRegion, false, System.getenv()));
+    }
+    return reportInvalidOption(
+        () ->
+            createConfig(
+                    otherUrl,
+                    otherEndpointUrls == null ? endpointUrls : otherEndpointUrls,
+                    requireNonNullElse(otherRegion, config.region()),
+                    usesVirtualHost && otherEndpointUrls == null,
+                    System.getenv())
+                .withEncryption(config.encryption()));
+  }
+
+  private StoreConfig reportInvalidOption(Supplier<StoreConfig> createConfig) {
     try {
-      checkArgument(
-          endpointUrls == null || !endpoints.isEmpty(),
-          "--store-endpoint needs a URL of the form http[s]://host[:port]");
-      return StoreConfig.parse(
-              requireNonNull(storeUrl),
-              endpoints,
-              region != null ? region : findDefaultRegion(endpoints.isEmpty()))
-          .withEncryption(new Encryption(encryption, kmsKeyId))
-          .withAddressing(
-              new Addressing(
-                  FipsEnabledProvider.builder().build().isFipsEnabled().orElse(false),
-                  DualstackEnabledProvider.builder().build().isDualstackEnabled().orElse(false),
-                  usesVirtualHost));
+      return createConfig.get();
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
     }
   }
 
-  /**
-   * Returns the configuration of a second store, for which null means this one's endpoints or
-   * region.
-   */
-  public StoreConfig toConfig(
-      String otherUrl, @Nullable List<String> otherEndpointUrls, @Nullable String otherRegion) {
-    StoreConfig config = toConfig();
-    try {
-      return StoreConfig.parse(
-              otherUrl,
-              requireNonNullElse(
-                  otherEndpointUrls, Lists.transform(config.endpoints(), URI::toString)),
-              requireNonNullElse(otherRegion, config.region()))
-          .withEncryption(config.encryption())
-          .withAddressing(
-              new Addressing(
-                  config.addressing().usesFips(),
-                  config.addressing().usesDualStack(),
-                  usesVirtualHost && otherEndpointUrls == null));
-    } catch (IllegalArgumentException e) {
-      throw new ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
+  private static StoreConfig createConfig(
+      String url,
+      @Nullable List<String> endpointUrls,
+      @Nullable String region,
+      boolean usesVirtualHost,
+      Map<String, String> environment) {
+    checkArgument(
+        endpointUrls == null || !endpointUrls.isEmpty(),
+        "--store-endpoint needs a URL of the form http[s]://host[:port]");
+    if (StoreConfig.isAzureUrl(url)) {
+      // No AWS setting applies, and the search for a region could end at EC2's metadata service.
+      return StoreConfig.parse(url, requireNonNullElse(endpointUrls, List.of()), "none")
+          .withAddressing(new Addressing(false, false, usesVirtualHost));
     }
+    List<String> endpoints = requireNonNullElse(endpointUrls, listAwsEndpoints(environment));
+    return StoreConfig.parse(
+            url, endpoints, region != null ? region : findDefaultRegion(endpoints.isEmpty()))
+        .withAddressing(
+            new Addressing(
+                FipsEnabledProvider.builder().build().isFipsEnabled().orElse(false),
+                DualstackEnabledProvider.builder().build().isDualstackEnabled().orElse(false),
+                usesVirtualHost));
   }
 
   /** Returns the endpoint that the AWS tools would take from {@code environment}, or none. */

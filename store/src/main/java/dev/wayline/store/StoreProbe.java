@@ -8,8 +8,8 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.store.ProbeResult.Safe;
 import dev.wayline.store.ProbeResult.Unreachable;
 import dev.wayline.store.ProbeResult.Unsafe;
+import dev.wayline.store.http.BucketSettings;
 import dev.wayline.store.http.Endpoint;
-import dev.wayline.store.http.ResponseHead;
 import dev.wayline.store.s3.S3ObjectStore;
 import dev.wayline.transport.FutureStore;
 import java.util.ArrayList;
@@ -165,9 +165,9 @@ public final class StoreProbe {
   private ProbeResult addRisks(int endpointIndex, Safe trialResult) {
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
-      Optional<ResponseHead> headers = StoreQueries.fetchSettingHeaders(store, name).join();
-      if (headers.isPresent()) {
-        return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(headers.get()));
+      Optional<BucketSettings> settings = StoreQueries.fetchBucketSettings(store, name).join();
+      if (settings.isPresent()) {
+        return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(settings.get()));
       }
     }
     return new Unreachable("the store accepted no write of the check for versioning");

@@ -1,7 +1,7 @@
 package dev.wayline.store;
 
+import dev.wayline.store.http.BucketSettings;
 import dev.wayline.store.http.HttpObjectStore;
-import dev.wayline.store.http.ResponseHead;
 import dev.wayline.store.s3.S3ObjectStore;
 import dev.wayline.transport.FutureStore;
 import java.util.Optional;
@@ -26,12 +26,12 @@ final class StoreQueries {
         S3ObjectStore.class, (adapter, callback) -> adapter.selectChecksums(name, callback), true);
   }
 
-  /** As {@link HttpObjectStore#fetchSettingHeaders}. */
-  static CompletableFuture<Optional<ResponseHead>> fetchSettingHeaders(
+  /** As {@link HttpObjectStore#fetchBucketSettings}. */
+  static CompletableFuture<Optional<BucketSettings>> fetchBucketSettings(
       FutureStore store, String name) {
     return store.callAdapter(
         HttpObjectStore.class,
-        (adapter, callback) -> adapter.fetchSettingHeaders(name, callback),
-        Optional.of(ResponseHead.EMPTY));
+        (adapter, callback) -> adapter.fetchBucketSettings(name, callback),
+        Optional.of(BucketSettings.DEFAULT));
   }
 }

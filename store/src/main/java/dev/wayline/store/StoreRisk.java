@@ -1,6 +1,6 @@
 package dev.wayline.store;
 
-import dev.wayline.store.http.ResponseHead;
+import dev.wayline.store.http.BucketSettings;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -13,14 +13,14 @@ import picocli.CommandLine.Option;
  */
 public enum StoreRisk {
   UNSYNCED(
-      "the store is SeaweedFS, which by default acknowledges a write before it is on disk, so a"
+      "the store is SeaweedFS or Azurite, which by default acknowledges a write before it is on disk, so a"
           + " power loss can lose acknowledged data",
-      "use release 4.49 or later with an fsync rule for the bucket, which no S3 client can see, and"
+      "for SeaweedFS use release 4.49 or later with an fsync rule for the bucket, which no S3 client can see, and"
           + " pass --allow-unsynced-store"),
   VERSIONED(
-      "the bucket has versioning enabled, and a busy root makes 54,000 versions an hour, which a"
-          + " lifecycle rule keeps for at least a day",
-      "suspend versioning, or pass --allow-versioning");
+      "the bucket has versioning enabled (or, on Azure, soft deletion of blobs), and a busy root makes 54,000"
+          + " versions an hour, which are kept for at least a day",
+      "suspend versioning and soft deletion, or pass --allow-versioning");
 
   /** The picocli mixin with the flags that accept a risk. */
   public static final class Options {
@@ -72,14 +72,12 @@ public enum StoreRisk {
     return description;
   }
 
-  /** Reads the response to a write, which needs no further permission. */
-  static Set<StoreRisk> findRisks(ResponseHead writeResponse) {
+  static Set<StoreRisk> findRisks(BucketSettings settings) {
     Set<StoreRisk> risks = EnumSet.noneOf(StoreRisk.class);
-    if (writeResponse.getHeader("server", "").startsWith("SeaweedFS")) {
+    if (settings.isUnsynced()) {
       risks.add(UNSYNCED);
     }
-    // A bucket whose versioning is suspended answers with the ID "null".
-    if (!writeResponse.getHeader("x-amz-version-id", "null").equals("null")) {
+    if (settings.keepsVersions()) {
       risks.add(VERSIONED);
     }
     return risks;

@@ -25,7 +25,7 @@ final class MockServer implements AutoCloseable {
 
   /** A request whose body has not been read. */
   record Request(String head, DataInputStream input, Socket socket) {
-    private static final Pattern CONTENT_LENGTH = Pattern.compile("content-length: (\\d+)");
+    private static final Pattern CONTENT_LENGTH = Pattern.compile("(?i)content-length: (\\d+)");
 
     String readBody() throws IOException {
       Matcher matcher = CONTENT_LENGTH.matcher(head);

@@ -35,7 +35,8 @@ final class StoreOptionsTest {
                 List.of(),
                 "eu-west-1",
                 Encryption.BUCKET_DEFAULT,
-                Addressing.DEFAULT));
+                Addressing.DEFAULT,
+                null));
   }
 
   @ParameterizedTest
@@ -104,6 +105,12 @@ final class StoreOptionsTest {
     "--store=s3://data --store-region=a --store-kms-key=id, --store-encryption aws:kms",
     "--store=s3://a.b --store-endpoint=http://a.invalid --store-virtual-host, lowercase letters",
     "--store=s3://data --store-endpoint=http://[::1] --store-virtual-host, not an IP address",
+    "--store=azure://account, azure://account/container[/prefix]",
+    "--store=azure://key:password@account/data, azure://account/container[/prefix]",
+    "--store=azure://my.account/data, storage account's name",
+    "--store=azure://account/Data, container's name",
+    "--store=azure://account/data/v1., ends with",
+    "--store=azure://account/data --store-encryption=AES256, is for S3",
     "--store=data, s3://bucket[/prefix]",
     "--store=s3://key:password@data, s3://bucket[/prefix]",
     "--store=s3://, invalid bucket name",
@@ -146,6 +153,42 @@ final class StoreOptionsTest {
         ("--store=s3://data --store-region=eu-west-1 " + option).strip().split(" ", -1);
 
     assertThat(parseOptions(environment, arguments).endpoints()).hasToString(expectedEndpoints);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', account.blob.core.windows.net, /data/key",
+    "--store-endpoint=http://127.0.0.1:10000, 127.0.0.1:10000, /account/data/key",
+    "--store-endpoint=https://blob.invalid --store-virtual-host, account.blob.invalid, /data/key"
+  })
+  void addressesAzureWithoutAwsSettings(String options, String expectedHost, String expectedPath) {
+    StoreConfig config =
+        parseOptions(
+            Map.of("AWS_ENDPOINT_URL", "http://s3.invalid"),
+            ("--store=azure://account/data/a/b " + options).strip().split(" ", -1));
+
+    assertThat(config.getUrl()).isEqualTo("azure://account/data/a/b/");
+    assertThat(config.listEndpoints())
+        .singleElement()
+        .extracting(Endpoint::hostHeader, endpoint -> endpoint.getPath("key"))
+        .containsExactly(expectedHost, expectedPath);
+  }
+
+  @Test
+  void secondStoreInheritsSettingsOnlyFromTheSameService() {
+    StoreOptions options =
+        CommandLine.populateCommand(
+                new TestCommand(),
+                "--store=s3://data",
+                "--store-endpoint=http://a.invalid",
+                "--store-encryption=AES256")
+            .options;
+
+    assertThat(options.toConfig("s3://other", null, null).listEndpoints().getFirst().host())
+        .isEqualTo("a.invalid");
+    assertThat(
+            options.toConfig("azure://account/other", null, null).listEndpoints().getFirst().host())
+        .isEqualTo("account.blob.core.windows.net");
   }
 
   private static StoreConfig parseOptions(String... arguments) {

@@ -6,8 +6,12 @@ import com.google.protobuf.ByteString;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.ListedObject;
 import dev.wayline.core.port.ObjectStore.Page;
+import dev.wayline.store.azure.AzureCredentials;
+import dev.wayline.store.azure.AzureService;
 import dev.wayline.store.http.ClientLimits;
 import dev.wayline.store.http.CredentialsCache;
+import dev.wayline.store.http.HttpClient;
+import dev.wayline.transport.DescriptorBudget;
 import dev.wayline.transport.FutureStore;
 import dev.wayline.transport.NettyTransport;
 import io.netty.channel.EventLoop;
@@ -26,6 +30,8 @@ public final class TestClient implements AutoCloseable {
   static final AwsCredentials CREDENTIALS =
       AwsBasicCredentials.create("wayline-test", "wayline-test-secret");
 
+  static final String AZURE_KEY = "d2F5bGluZS10ZXN0LXNlY3JldA==";
+
   /** Timeouts that a busy machine does not reach. */
   static final ClientLimits LONG_TIMEOUTS =
       new ClientLimits(Duration.ofMinutes(2), Duration.ofMinutes(2), 32);
@@ -41,18 +47,33 @@ public final class TestClient implements AutoCloseable {
   }
 
   TestClient(ClientLimits limits, String storeUrl, String... endpointUrls) {
-    this(
-        new StoreFactory(
-            StoreConfig.parse(storeUrl, List.of(endpointUrls), "us-east-1"),
-            createStaticCredentials(),
-            SslContextBuilder.forClient(),
-            limits));
+    this(createFactory(StoreConfig.parse(storeUrl, List.of(endpointUrls), "us-east-1"), limits));
   }
 
   TestClient(StoreFactory factory) {
     this.factory = factory;
     loopStore = factory.createStore(loop);
     store = new FutureStore(loopStore, loop);
+  }
+
+  private static StoreFactory createFactory(StoreConfig config, ClientLimits limits) {
+    return config.azureAccount() == null
+        ? new StoreFactory(config, createStaticCredentials(), SslContextBuilder.forClient(), limits)
+        : createAzureFactory(
+            config,
+            () -> new AzureCredentials.SharedKey(config.azureAccount(), AZURE_KEY),
+            SslContextBuilder.forClient(),
+            limits);
+  }
+
+  static StoreFactory createAzureFactory(
+      StoreConfig config,
+      CredentialsCache.Provider<AzureCredentials> provider,
+      SslContextBuilder tls,
+      ClientLimits limits) {
+    return new StoreFactory(
+        new HttpClient(config.listEndpoints(), tls, limits, DescriptorBudget.UNLIMITED),
+        new AzureService(config.prefix(), provider));
   }
 
   static CredentialsCache<AwsCredentials> createStaticCredentials() {

@@ -24,6 +24,10 @@ public record Endpoint(
         usesTls, hostWithoutBrackets, port, hostHeader, usesVirtualHost ? "" : "/" + bucket);
   }
 
+  public Endpoint appendPath(String segment) {
+    return new Endpoint(usesTls, host, port, hostHeader, bucketPath + "/" + segment);
+  }
+
   /** Returns the path of an object, or of the bucket when {@code encodedKey} is empty. */
   public String getPath(String encodedKey) {
     if (encodedKey.equals(MINIO_HEALTH_PATH)) {

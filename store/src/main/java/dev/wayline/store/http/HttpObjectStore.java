@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
 import com.google.protobuf.ByteString;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.ObjectStore;
 import dev.wayline.core.port.ObjectStore.DeleteResult;
 import dev.wayline.core.port.ObjectStore.Deleted;
@@ -25,6 +26,8 @@ import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.store.http.HttpRequest.Header;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -66,10 +69,10 @@ public abstract class HttpObjectStore implements ObjectStore {
   protected abstract void deleteBatch(List<String> names, Consumer<DeleteResult> callback);
 
   /**
-   * Writes an empty object under the unused {@code name}, and reports the response headers that
-   * show the bucket's settings, unless a request fails.
+   * Writes an empty object under the unused {@code name}. The result is empty if a request fails.
    */
-  public abstract void fetchSettingHeaders(String name, Consumer<Optional<ResponseHead>> callback);
+  public abstract void fetchBucketSettings(
+      String name, Consumer<Optional<BucketSettings>> callback);
 
   @Override
   public final void get(String name, @Nullable Range range, Consumer<GetResult> callback) {
@@ -115,6 +118,11 @@ public abstract class HttpObjectStore implements ObjectStore {
     String contentRange = response.head().getHeader("content-range", "bytes 0-");
     return contentRange.startsWith("bytes " + range.offset() + "-")
         && response.body().size() <= range.length();
+  }
+
+  public static Header createMd5Header(ByteString body) {
+    byte[] digest = HexFormat.of().parseHex(Digests.computeMd5Hex(body));
+    return new Header("content-md5", Base64.getEncoder().encodeToString(digest));
   }
 
   protected static void addConditionHeader(Precondition precondition, List<Header> headers) {

@@ -68,7 +68,7 @@ public final class RequestSender {
     return clock.getWallMillis();
   }
 
-  EventLoop getLoop() {
+  public EventLoop getLoop() {
     return loop;
   }
 }

@@ -13,6 +13,7 @@ import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.store.http.BucketSettings;
 import dev.wayline.store.http.Endpoint;
 import dev.wayline.store.http.HttpObjectStore;
 import dev.wayline.store.http.HttpRequest;
@@ -98,7 +99,7 @@ public final class S3ObjectStore extends HttpObjectStore {
   }
 
   @Override
-  public void fetchSettingHeaders(String name, Consumer<Optional<ResponseHead>> callback) {
+  public void fetchBucketSettings(String name, Consumer<Optional<BucketSettings>> callback) {
     List<Header> headers = new ArrayList<>(encryptionHeaders);
     // The trials have shown that the bucket's policy allows a conditional write.
     headers.add(new Header("if-none-match", "*"));
@@ -106,8 +107,23 @@ public final class S3ObjectStore extends HttpObjectStore {
         name,
         new HttpRequest("PUT", encodeKey(name), "", headers, ByteString.EMPTY, 0),
         response ->
-            callback.accept(Optional.of(response.head()).filter(_ -> response.status() == 200)),
+            callback.accept(
+                Optional.of(decodeSettings(response.head())).filter(_ -> response.status() == 200)),
         _ -> callback.accept(Optional.empty()));
+  }
+
+  private static BucketSettings decodeSettings(ResponseHead write) {
+    boolean paysForKms =
+        write.getHeader(Encryption.HEADER, "").startsWith(Encryption.KMS)
+            && !write.getHeader(Encryption.BUCKET_KEY_HEADER, "").equalsIgnoreCase("true");
+    return new BucketSettings(
+        /* isUnsynced= */ write.getHeader("server", "").startsWith("SeaweedFS"),
+        // A bucket whose versioning is suspended answers with the ID "null".
+        /* keepsVersions= */ !write.getHeader("x-amz-version-id", "null").equals("null"),
+        paysForKms
+            ? List.of(
+                "Objects are encrypted with KMS and no Bucket Key, so each request also pays for a KMS call. Enable Bucket Keys.")
+            : List.of());
   }
 
   /**
@@ -174,7 +190,7 @@ public final class S3ObjectStore extends HttpObjectStore {
   protected void deleteBatch(List<String> names, Consumer<DeleteResult> callback) {
     ByteString body = S3Xml.encodeDeleteRequest(storePrefix, names);
     // DeleteObjects requires a checksum, and older stores accept only this one.
-    Header checksum = UploadChecksums.createMd5Header(body);
+    Header checksum = createMd5Header(body);
     sender.sendRequest(
         names.getFirst(),
         new HttpRequest("POST", "", "delete=", List.of(checksum), body, names.size()),

@@ -3,9 +3,9 @@ package dev.wayline.store.s3;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.store.http.HttpObjectStore;
 import dev.wayline.store.http.HttpRequest.Header;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -25,14 +25,10 @@ final class UploadChecksums {
     return createHeader("x-amz-checksum-crc32c", Ints.toByteArray(Digests.computeCrc32c(body)));
   }
 
-  static Header createMd5Header(ByteString body) {
-    return createHeader("content-md5", HexFormat.of().parseHex(Digests.computeMd5Hex(body)));
-  }
-
   void addHeaders(ByteString body, List<Header> headers) {
     headers.add(createCrc32cHeader(body));
     if (needsMd5) {
-      headers.add(createMd5Header(body));
+      headers.add(HttpObjectStore.createMd5Header(body));
     }
   }
 

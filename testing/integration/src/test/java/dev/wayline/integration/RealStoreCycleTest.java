@@ -1,6 +1,7 @@
 package dev.wayline.integration;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static dev.wayline.integration.faults.StoreCommands.runCommand;
 import static dev.wayline.integration.support.Requests.createRandomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +13,11 @@ import dev.wayline.client.ReceivedMessage;
 import dev.wayline.client.StateSource;
 import dev.wayline.client.WaylineClient;
 import dev.wayline.client.WorkQueue;
+import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.LocalCluster;
 import dev.wayline.core.port.Layout;
+import dev.wayline.server.BackupCommand;
+import dev.wayline.server.RestoreCommand;
 import dev.wayline.store.StoreProcess;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +29,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The job cycle on real S3-compatible servers. */
+/** The job cycle on real S3-compatible servers, and on Azure's emulator. */
 @Timeout(600)
 @Execution(ExecutionMode.CONCURRENT)
 final class RealStoreCycleTest {
@@ -41,6 +45,8 @@ final class RealStoreCycleTest {
   @CsvSource({
     "SEAWEEDFS_4_18, OBJECTS",
     "SEAWEEDFS_4_18, PACKED",
+    "AZURITE, OBJECTS",
+    "AZURITE, PACKED",
     "MINIO, OBJECTS",
     "MINIO, PACKED"
   })
@@ -48,7 +54,7 @@ final class RealStoreCycleTest {
       StoreProcess.Kind kind, Layout layout, @TempDir Path directory) throws Exception {
     List<Job> jobs = List.of(new Job(200), new Job(50_000_000));
     try (StoreProcess store = StoreProcess.start(kind, directory);
-        LocalCluster cluster = startCluster(store, layout)) {
+        LocalCluster cluster = startCluster(store.getAccess("test"), layout)) {
       try (WaylineClient producer = new WaylineClient(cluster.getEndpoint(0));
           WaylineClient worker = new WaylineClient(cluster.getEndpoint(1))) {
         for (Job job : jobs) {
@@ -60,6 +66,45 @@ final class RealStoreCycleTest {
       cluster.startServers();
 
       try (WaylineClient client = new WaylineClient(cluster.getEndpoint(0))) {
+        for (Job job : jobs) {
+          assertCompleted(client, job);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AZURITE, OBJECTS", "MINIO, PACKED"})
+  void completedJobsSurviveABackupFromAzureAndARestore(
+      StoreProcess.Kind backupKind, Layout layout, @TempDir Path directory) throws Exception {
+    List<Job> jobs = List.of(new Job(200), new Job(5_000_000));
+    try (StoreProcess azure =
+            StoreProcess.start(StoreProcess.Kind.AZURITE, directory.resolve("azure"));
+        StoreProcess backupStore = StoreProcess.start(backupKind, directory.resolve("backup"))) {
+      try (LocalCluster cluster = startCluster(azure.getAccess("test"), layout);
+          WaylineClient client = new WaylineClient(cluster.getEndpoint(0))) {
+        for (Job job : jobs) {
+          runCycle(client, client, job);
+        }
+      }
+
+      String backupUrl = backupStore.getAccess("backup").url();
+      String endpointUrl = backupStore.getEndpointUrl();
+      runCommand(
+          0,
+          new BackupCommand(),
+          azure.getAccess("test"),
+          "--to=" + backupUrl,
+          "--to-endpoint=" + endpointUrl);
+      runCommand(
+          0,
+          new RestoreCommand(),
+          azure.getAccess("restored"),
+          "--from=" + backupUrl,
+          "--from-endpoint=" + endpointUrl);
+
+      try (LocalCluster cluster = startCluster(azure.getAccess("restored"), layout);
+          WaylineClient client = new WaylineClient(cluster.getEndpoint(0))) {
         for (Job job : jobs) {
           assertCompleted(client, job);
         }
@@ -104,11 +149,11 @@ final class RealStoreCycleTest {
     return messages.getFirst();
   }
 
-  private static LocalCluster startCluster(StoreProcess store, Layout layout) {
+  private static LocalCluster startCluster(StoreAccess store, Layout layout) {
     return LocalCluster.newBuilder()
         .setServerCount(2)
         .setLayout(layout)
-        .setExternalStore(StoreProcess.createAccess(store.getEndpointUrl()))
+        .setExternalStore(store)
         .start();
   }
 }

@@ -23,6 +23,7 @@ import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Range;
 import dev.wayline.core.port.ObjectStore.Unconditional;
 import dev.wayline.core.port.ObjectStore.Written;
+import dev.wayline.store.azure.AzureCredentials;
 import dev.wayline.store.http.CredentialsCache;
 import dev.wayline.transport.FutureStore;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -53,7 +54,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** The contract of {@link ObjectStore}, on servers that verify signatures and checksums. */
 @ParameterizedClass
-@EnumSource(names = {"SEAWEEDFS_4_18", "MINIO"})
+@EnumSource(names = {"SEAWEEDFS_4_18", "MINIO", "AZURITE"})
 final class RealStoreTest {
   @TempDir static Path directory;
   private static StoreProcess process;
@@ -61,7 +62,7 @@ final class RealStoreTest {
   @Parameter StoreProcess.Kind kind;
 
   /** Every test runs under a prefix that needs percent-encoding and XML escaping. */
-  private final String storeUrl = "s3://wayline/pré fix+&=/" + UUID.randomUUID();
+  private String storeUrl;
 
   private TestClient client;
   private FutureStore store;
@@ -80,6 +81,7 @@ final class RealStoreTest {
 
   @BeforeEach
   void openClient() {
+    storeUrl = kind.getStoreUrl("wayline/pré fix+&=/" + UUID.randomUUID());
     client = new TestClient(storeUrl, process.getEndpointUrl());
     store = client.store;
   }
@@ -106,10 +108,10 @@ final class RealStoreTest {
   }
 
   @Test
-  void onlySeaweedFsIsKnownNotToSync() {
+  void allButMinioAreKnownNotToSync() {
     assertThat(
             StoreRisk.findRisks(
-                StoreQueries.fetchSettingHeaders(store, "a/key").join().orElseThrow()))
+                StoreQueries.fetchBucketSettings(store, "a/key").join().orElseThrow()))
         .isEqualTo(kind == StoreProcess.Kind.MINIO ? Set.of() : Set.of(StoreRisk.UNSYNCED));
   }
 
@@ -159,13 +161,13 @@ final class RealStoreTest {
   }
 
   @Test
-  void onlySeaweedFsNeedsAnMd5AfterTheProbe() throws Exception {
+  void onlyMinioNeedsNoMd5AfterTheProbe() throws Exception {
     try (DamagingProxy proxy = new DamagingProxy(process.getEndpointUrl());
         TestClient proxied = new TestClient(storeUrl, proxy.getUrl())) {
       assertThat(StoreQueries.selectChecksums(proxied.store, "a/probe").join()).isTrue();
 
       assertThat(proxy.sendDamagedUpload(proxied.store, "a/key").contains("content-md5"))
-          .isEqualTo(kind == StoreProcess.Kind.SEAWEEDFS_4_18);
+          .isEqualTo(kind != StoreProcess.Kind.MINIO);
     }
   }
 
@@ -218,22 +220,33 @@ final class RealStoreTest {
 
   @Test
   void missingBucketIsNotAMissingObject() {
-    try (TestClient other = new TestClient("s3://missing", process.getEndpointUrl())) {
+    try (TestClient other = new TestClient(kind.getStoreUrl("missing"), process.getEndpointUrl())) {
       assertFailed(
-          other.store.get("format", null).join(), new Failed(true, "HTTP 404 NoSuchBucket"));
+          other.store.get("format", null).join(),
+          new Failed(true, isAzure() ? "HTTP 404 ContainerNotFound" : "HTTP 404 NoSuchBucket"));
     }
   }
 
   @Test
   void wrongSecretKeyIsADefiniteFailure() {
+    StoreConfig config =
+        StoreConfig.parse(storeUrl, List.of(process.getEndpointUrl()), "us-east-1");
     StoreFactory factory =
-        new StoreFactory(
-            StoreConfig.parse(storeUrl, List.of(process.getEndpointUrl()), "us-east-1"),
-            new CredentialsCache<>(
-                () -> AwsBasicCredentials.create("wayline-test", "wrong"), Duration.ofHours(1)),
-            SslContextBuilder.forClient(),
-            TestClient.LONG_TIMEOUTS);
-    Failed expected = new Failed(false, "HTTP 403 SignatureDoesNotMatch");
+        isAzure()
+            ? TestClient.createAzureFactory(
+                config,
+                () -> new AzureCredentials.SharedKey(config.azureAccount(), "AAAA"),
+                SslContextBuilder.forClient(),
+                TestClient.LONG_TIMEOUTS)
+            : new StoreFactory(
+                config,
+                new CredentialsCache<>(
+                    () -> AwsBasicCredentials.create("wayline-test", "wrong"), Duration.ofHours(1)),
+                SslContextBuilder.forClient(),
+                TestClient.LONG_TIMEOUTS);
+    Failed expected =
+        new Failed(
+            false, isAzure() ? "HTTP 403 AuthorizationFailure" : "HTTP 403 SignatureDoesNotMatch");
     try (TestClient other = new TestClient(factory)) {
       assertFailed(other.store.put("format", copyFromUtf8("1"), new IfAbsent()).join(), expected);
       for (int i = 0; i < 50; i++) {
@@ -253,7 +266,7 @@ final class RealStoreTest {
     List<String> arguments =
         new ArrayList<>(
             List.of("--json", "--store", storeUrl, "--store-endpoint", process.getEndpointUrl()));
-    if (kind == StoreProcess.Kind.SEAWEEDFS_4_18) {
+    if (kind != StoreProcess.Kind.MINIO) {
       arguments.add("--allow-unsynced-store");
     }
     StringWriter output = new StringWriter();
@@ -265,13 +278,17 @@ final class RealStoreTest {
     assertThat(exitCode).as(output.toString()).isZero();
     JsonObject report = JsonParser.parseString(output.toString()).getAsJsonObject();
     assertThat(report.get("status").getAsString()).isEqualTo("safe");
-    assertThat(report.get("has_md5_tags").getAsBoolean()).isTrue();
+    assertThat(report.get("has_md5_tags").getAsBoolean()).isEqualTo(!isAzure());
     assertThat(report.getAsJsonArray("operations"))
         .hasSize(9)
         .allMatch(row -> row.getAsJsonObject().get("success_count").getAsInt() > 0);
     for (int i = 0; i < 16; i++) {
       assertThat(client.listNames(ScratchObjects.getPrefix(i))).isEmpty();
     }
+  }
+
+  private boolean isAzure() {
+    return kind == StoreProcess.Kind.AZURITE;
   }
 
   private String writeObject(String name, ByteString body, Precondition precondition) {

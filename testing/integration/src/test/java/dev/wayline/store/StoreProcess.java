@@ -6,8 +6,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.protobuf.ByteString;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.Ports;
+import dev.wayline.store.azure.AzureCredentials;
+import dev.wayline.store.azure.AzureSigner;
 import dev.wayline.store.http.Endpoint;
 import dev.wayline.store.http.HttpRequest;
+import dev.wayline.store.http.HttpRequest.Header;
 import dev.wayline.store.s3.S3Signer;
 import java.io.IOException;
 import java.net.Socket;
@@ -21,12 +24,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
-/** A real S3-compatible server on loopback with one bucket, from {@code .ci/install-stores}. */
+/**
+ * A real S3-compatible server, or Azure's emulator, on loopback with one bucket, from {@code
+ * .ci/install-stores}.
+ */
 public final class StoreProcess implements AutoCloseable {
   /** The installed servers, by their path under {@code .tools/}. */
   public enum Kind {
     SEAWEEDFS_4_18("seaweedfs-4.18/bin/weed"),
     SEAWEEDFS_4_09("seaweedfs-4.09/bin/weed"),
+    AZURITE("azurite/bin/azurite-blob"),
     MINIO("minio/bin/minio"),
     MINIO_FOUR_DRIVES("minio/bin/minio");
 
@@ -35,12 +42,18 @@ public final class StoreProcess implements AutoCloseable {
     Kind(String executable) {
       this.executable = executable;
     }
+
+    /** Returns the URL of {@code path}, which starts with the bucket's name. */
+    public String getStoreUrl(String path) {
+      return (this == AZURITE ? "azure://" + AZURE_ACCOUNT + "/" : "s3://") + path;
+    }
   }
 
   public static final String BUCKET = "wayline";
 
   public static final AwsCredentials CREDENTIALS = TestClient.CREDENTIALS;
 
+  private static final String AZURE_ACCOUNT = "account1";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final List<String> SEAWEEDFS_PORT_FLAGS =
       List.of(
@@ -53,11 +66,13 @@ public final class StoreProcess implements AutoCloseable {
           "filer.port",
           "filer.port.grpc");
 
+  private final Kind kind;
   private final ProcessBuilder builder;
   private final int port;
   private Process process;
 
-  private StoreProcess(ProcessBuilder builder, int port) {
+  private StoreProcess(Kind kind, ProcessBuilder builder, int port) {
+    this.kind = kind;
     this.builder = builder;
     this.port = port;
   }
@@ -72,21 +87,31 @@ public final class StoreProcess implements AutoCloseable {
         Stream.generate(Ports::reservePort).limit(SEAWEEDFS_PORT_FLAGS.size()).toList();
     ProcessBuilder builder =
         switch (kind) {
+          case AZURITE -> configureAzurite(executable, ports.getFirst());
           case MINIO -> configureMinio(executable, ports.getFirst(), "data");
           case MINIO_FOUR_DRIVES -> configureMinio(executable, ports.getFirst(), "data/{1...4}");
           case SEAWEEDFS_4_18, SEAWEEDFS_4_09 -> configureSeaweedFs(executable, directory, ports);
         };
     Path log = directory.resolve("store.log");
     builder.directory(directory.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
-    StoreProcess store = new StoreProcess(builder, ports.getFirst());
+    StoreProcess store = new StoreProcess(kind, builder, ports.getFirst());
     store.startProcess();
     return store;
   }
 
   /** Returns the access to the prefix {@code test} through {@code endpointUrl}. */
   public static StoreAccess createAccess(String endpointUrl) {
+    return createAccess(Kind.MINIO, "test", endpointUrl);
+  }
+
+  public StoreAccess getAccess(String prefix) {
+    return createAccess(kind, prefix, getEndpointUrl());
+  }
+
+  /** Servers inherit Azure's key from the tests' environment. */
+  private static StoreAccess createAccess(Kind kind, String prefix, String endpointUrl) {
     return new StoreAccess(
-        "s3://" + BUCKET + "/test",
+        kind.getStoreUrl(BUCKET + "/" + prefix),
         List.of(URI.create(endpointUrl)),
         CREDENTIALS.accessKeyId(),
         CREDENTIALS.secretAccessKey());
@@ -106,6 +131,20 @@ public final class StoreProcess implements AutoCloseable {
 
   public String getEndpointUrl() {
     return "http://127.0.0.1:" + port;
+  }
+
+  private static ProcessBuilder configureAzurite(Path executable, int port) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            executable.toString(),
+            "--silent",
+            "--inMemoryPersistence",
+            "--blobHost=127.0.0.1",
+            "--blobPort=" + port,
+            // Longer than a test's client keeps a connection, so that no request crosses a close.
+            "--blobKeepAliveTimeout=600");
+    builder.environment().put("AZURITE_ACCOUNTS", AZURE_ACCOUNT + ":" + TestClient.AZURE_KEY);
+    return builder;
   }
 
   private static ProcessBuilder configureMinio(Path executable, int port, String drives) {
@@ -175,20 +214,33 @@ public final class StoreProcess implements AutoCloseable {
     return false;
   }
 
+  private byte[] buildWriteHead(String key, ByteString body) {
+    Endpoint endpoint =
+        StoreConfig.parse(kind.getStoreUrl(BUCKET), List.of(getEndpointUrl()), "us-east-1")
+            .listEndpoints()
+            .getFirst();
+    if (kind != Kind.AZURITE) {
+      return new S3Signer(endpoint, "us-east-1", () -> CREDENTIALS, InstantSource.system())
+          .buildSignedHead(new HttpRequest("PUT", key, "", List.of(), body, 0));
+    }
+    List<Header> headers = List.of(new Header("x-ms-blob-type", "BlockBlob"));
+    return new AzureSigner(
+            endpoint, () -> new AzureCredentials.SharedKey(AZURE_ACCOUNT, TestClient.AZURE_KEY))
+        .buildSignedHead(
+            key.isEmpty()
+                ? new HttpRequest("PUT", key, "restype=container", List.of(), body, 0)
+                : new HttpRequest("PUT", key, "", headers, body, 0));
+  }
+
   private boolean tryWrite(String key, String body) {
-    Endpoint endpoint = new Endpoint(false, "127.0.0.1", port, "127.0.0.1:" + port, "/" + BUCKET);
-    HttpRequest request =
-        new HttpRequest("PUT", key, "", List.of(), ByteString.copyFromUtf8(body), 0);
-    byte[] head =
-        new S3Signer(endpoint, "us-east-1", () -> CREDENTIALS, InstantSource.system())
-            .buildSignedHead(request);
-    try (Socket socket = new Socket(endpoint.host(), port)) {
+    byte[] head = buildWriteHead(key, ByteString.copyFromUtf8(body));
+    try (Socket socket = new Socket("127.0.0.1", port)) {
       socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
       socket.getOutputStream().write(head);
       socket.getOutputStream().write(body.getBytes(ISO_8859_1));
       // 409 means that the bucket exists.
       return new String(socket.getInputStream().readNBytes(12), ISO_8859_1)
-          .matches("HTTP/1.1 (200|409)");
+          .matches("HTTP/1.1 (200|201|409)");
     } catch (IOException e) {
       return false;
     }

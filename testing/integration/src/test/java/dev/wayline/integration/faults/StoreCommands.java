@@ -10,11 +10,11 @@ import java.util.List;
 import picocli.CommandLine;
 
 /** Runs the operator's commands on a bucket, in the test's process. */
-final class StoreCommands {
+public final class StoreCommands {
   private StoreCommands() {}
 
   /** Returns the command's output. */
-  static String runCommand(
+  public static String runCommand(
       int expectedExitCode, Object command, StoreAccess store, String... flags) {
     List<String> arguments = Lists.newArrayList(flags);
     arguments.add("--store=" + store.url());
