@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .checks import check_directory
 from .client import Credentials
-from .cluster import EXTERNAL_CLUSTERS, Cluster, ExternalCluster
+from .cluster import EXTERNAL_CLUSTERS, Cluster, DirectoryBucketCluster, ExternalCluster
 from .counters import sum_counters
 from .faults import FAULT_PLANS, MILD_STORE_FAULTS, inject_faults, restore_backup
 from .load import run_load
@@ -25,7 +25,8 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
     # In a checkout this builds, which must not count towards the first process's start timeout.
     subprocess.run([options.launcher, "--version"], check=True)
     plan = FAULT_PLANS[options.faults]
-    cluster_type = EXTERNAL_CLUSTERS.get(options.store, Cluster)
+    simulator_type = DirectoryBucketCluster if options.directory_bucket else Cluster
+    cluster_type = EXTERNAL_CLUSTERS.get(options.store, simulator_type)
     with closing(
         cluster_type(
             options.launcher, options.layout, directory, options.libfaketime, options.store_count
@@ -132,6 +133,9 @@ def parse_options() -> argparse.Namespace:
         help="version 0.9.10 or later, or empty for correct wall clocks; default: %(default)s",
     )
     stores = local.add_mutually_exclusive_group()
+    stores.add_argument(
+        "--directory-bucket", action="store_true", help="uses the protocol of S3 Express One Zone"
+    )
     for name in EXTERNAL_CLUSTERS:
         stores.add_argument(f"--{name}", type=parse_existing_file, help="the store's executable")
     local.add_argument("--tls", action="store_true", help="servers use TLS; needs openssl")
@@ -153,6 +157,8 @@ def parse_options() -> argparse.Namespace:
             parser.error(f"--faults {options.faults} needs the simulator, not --{options.store}")
         if options.store and options.store_count > 1:
             parser.error(f"--store-count above 1 needs the simulator, not --{options.store}")
+        if options.directory_bucket and options.store_count > 1:
+            parser.error("--directory-bucket has one endpoint, and excludes --store-count")
         if options.tls and options.libfaketime:
             parser.error('--tls needs --libfaketime "": wrong clocks invalidate the certificate')
     return options

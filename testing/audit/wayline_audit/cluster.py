@@ -87,10 +87,6 @@ class Process:
         raise TimeoutError(f"{self.address} is not listening; see {self.log_path}")
 
 
-def format_endpoint_flag(endpoints: Sequence[Process | Proxy]) -> str:
-    return "--store-endpoint=" + ",".join(f"http://{each.address}" for each in endpoints)
-
-
 class Server(Process):
     def __init__(
         self, launcher: Path, log_path: Path, stores: list[Process], libfaketime: str
@@ -101,7 +97,6 @@ class Server(Process):
         self._clock_path = log_path.with_suffix(".clock")
         self.set_clock_offset(0)
         self.command += [
-            format_endpoint_flag(self.store_proxies),
             f"--advertise={self.peer_proxy.address}",
             "--cleanup-interval-ms=3000",
         ]
@@ -124,6 +119,7 @@ class Server(Process):
 
 class Cluster:
     BUCKET_URL = "s3://wayline"
+    STORE_HOST = HOST
 
     def __init__(
         self, launcher: Path, layout: str, directory: Path, libfaketime: str, store_count: int
@@ -142,7 +138,7 @@ class Cluster:
         ]
         self._store_flag = f"--store={self.BUCKET_URL}/local"
         for server in self.servers:
-            server.command.append(self._store_flag)
+            server.command += [self._store_flag, self._format_endpoint_flag(server.store_proxies)]
         self._launcher = launcher
         self._layout = layout
         self._directory = directory
@@ -199,8 +195,12 @@ class Cluster:
         for server in self.servers:
             server.command[server.command.index(self._store_flag)] = restored_flag
 
+    def _format_endpoint_flag(self, endpoints: Sequence[Process | Proxy]) -> str:
+        urls = ",".join(f"http://{each.address}" for each in endpoints)
+        return "--store-endpoint=" + urls.replace(HOST, self.STORE_HOST)
+
     def _run_command(self, *arguments: str) -> None:
-        command = [str(self._launcher), *arguments, format_endpoint_flag(self.stores)]
+        command = [str(self._launcher), *arguments, self._format_endpoint_flag(self.stores)]
         subprocess.run(
             command, env=self.stores[0].environment, stdout=subprocess.DEVNULL, check=True
         )
@@ -217,6 +217,13 @@ class Cluster:
     def close(self) -> None:
         for process in self.processes:
             process.kill_process()
+
+
+class DirectoryBucketCluster(Cluster):
+    """The simulator speaks the protocol of S3 Express One Zone, which needs a host name."""
+
+    BUCKET_URL = "s3://wayline--use1-az4--x-s3"
+    STORE_HOST = "localhost"
 
 
 class ExternalCluster(Cluster):

@@ -3,12 +3,15 @@ package dev.wayline.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Joiner;
 import com.google.common.net.InetAddresses;
 import dev.wayline.store.http.Endpoint;
 import dev.wayline.store.s3.Addressing;
+import dev.wayline.store.s3.DirectoryBuckets;
 import dev.wayline.store.s3.Encryption;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -67,8 +70,14 @@ public record StoreConfig(
     if (azureAccount != null) {
       checkAzureLocation(azureAccount, bucket, prefix, encryption);
     }
+    boolean isDirectory = DirectoryBuckets.isDirectoryBucket(bucket);
+    if (isDirectory) {
+      var _ = DirectoryBuckets.parseZone(bucket);
+      checkArgument(
+          endpoints.size() <= 1, "a directory bucket has one endpoint, got %s", endpoints.size());
+    }
     boolean needsVirtualHost =
-        endpoints.isEmpty() ? addressing.usesFips() : addressing.usesVirtualHost();
+        isDirectory || (endpoints.isEmpty() ? addressing.usesFips() : addressing.usesVirtualHost());
     checkArgument(
         !needsVirtualHost || Addressing.isDnsLabel(bucket),
         "FIPS endpoints and --store-virtual-host need a bucket name of lowercase letters, digits and hyphens, got '%s'",
@@ -76,7 +85,7 @@ public record StoreConfig(
     checkArgument(
         !needsVirtualHost
             || endpoints.stream().noneMatch(url -> InetAddresses.isUriInetAddress(url.getHost())),
-        "--store-virtual-host needs an endpoint with a host name, not an IP address");
+        "--store-virtual-host and directory buckets need an endpoint with a host name, not an IP address");
   }
 
   private static void checkAzureLocation(
@@ -131,6 +140,36 @@ public record StoreConfig(
   StoreConfig withAddressing(Addressing newAddressing) {
     return new StoreConfig(
         bucket, prefix, endpoints, region, encryption, newAddressing, azureAccount);
+  }
+
+  /** Returns the location of the prefix's subdirectory {@code name}. */
+  public StoreConfig appendDirectory(String name) {
+    return new StoreConfig(
+        bucket, prefix + name + "/", endpoints, region, encryption, addressing, azureAccount);
+  }
+
+  public boolean isDirectoryBucket() {
+    return DirectoryBuckets.isDirectoryBucket(bucket);
+  }
+
+  /**
+   * Returns the flags with which {@link StoreOptions} gives this configuration again, in the same
+   * AWS environment.
+   */
+  public List<String> listFlags() {
+    List<String> flags =
+        new ArrayList<>(List.of("--store=" + getUrl(), "--store-region=" + region));
+    if (!endpoints.isEmpty()) {
+      flags.add("--store-endpoint=" + Joiner.on(',').join(endpoints));
+    }
+    flags.add("--store-virtual-host=" + addressing.usesVirtualHost());
+    if (encryption.algorithm() != null) {
+      flags.add("--store-encryption=" + encryption.algorithm());
+    }
+    if (encryption.kmsKeyId() != null) {
+      flags.add("--store-kms-key=" + encryption.kmsKeyId());
+    }
+    return flags;
   }
 
   public String getUrl() {

@@ -44,7 +44,7 @@ public final class StoreFactory implements AutoCloseable {
     String account = config.azureAccount();
     service =
         account == null
-            ? createS3Service(config, S3Service.loadDefaultCredentials())
+            ? createS3Service(client, config, S3Service.loadDefaultCredentials())
             : new AzureService(
                 config.prefix(), new AzureCredentialsProvider(account, System.getenv()));
   }
@@ -64,7 +64,7 @@ public final class StoreFactory implements AutoCloseable {
       ClientLimits limits,
       DescriptorBudget descriptors) {
     client = new HttpClient(config.listEndpoints(), tls, limits, descriptors);
-    service = createS3Service(config, credentials);
+    service = createS3Service(client, config, credentials);
   }
 
   StoreFactory(HttpClient client, StoreService service) {
@@ -73,10 +73,15 @@ public final class StoreFactory implements AutoCloseable {
   }
 
   private static StoreService createS3Service(
-      StoreConfig config, CredentialsCache<AwsCredentials> credentials) {
+      HttpClient client, StoreConfig config, CredentialsCache<AwsCredentials> credentials) {
     return new S3Service(
+        client,
         new S3Bucket(
-            config.prefix(), config.region(), config.encryption(), !config.endpoints().isEmpty()),
+            config.bucket(),
+            config.prefix(),
+            config.region(),
+            config.encryption(),
+            !config.endpoints().isEmpty()),
         credentials);
   }
 

@@ -16,15 +16,15 @@ import java.util.regex.Pattern;
 import javax.net.ServerSocketFactory;
 
 /** An HTTP server on loopback whose script controls every byte of each response. */
-final class MockServer implements AutoCloseable {
+public final class MockServer implements AutoCloseable {
   static final String WRITTEN = formatResponse(200, "", "ETag: \"tag\"");
 
-  interface Script {
+  public interface Script {
     void handleRequest(Request request) throws Exception;
   }
 
   /** A request whose body has not been read. */
-  record Request(String head, DataInputStream input, Socket socket) {
+  public record Request(String head, DataInputStream input, Socket socket) {
     private static final Pattern CONTENT_LENGTH = Pattern.compile("(?i)content-length: (\\d+)");
 
     String readBody() throws IOException {
@@ -37,13 +37,13 @@ final class MockServer implements AutoCloseable {
       socket.getOutputStream().write(text.getBytes(ISO_8859_1));
     }
 
-    void sendResponse(String response) throws IOException {
+    public void sendResponse(String response) throws IOException {
       readBody();
       writeText(response);
     }
   }
 
-  final List<String> requestHeads = new CopyOnWriteArrayList<>();
+  public final List<String> requestHeads = new CopyOnWriteArrayList<>();
   final List<Socket> connections = new CopyOnWriteArrayList<>();
 
   /** Gains a permit whenever a connection has closed. */
@@ -52,7 +52,7 @@ final class MockServer implements AutoCloseable {
   private final ServerSocket listener;
   private final Script script;
 
-  MockServer(Script script) throws IOException {
+  public MockServer(Script script) throws IOException {
     this(ServerSocketFactory.getDefault(), script);
   }
 
@@ -62,7 +62,7 @@ final class MockServer implements AutoCloseable {
     Thread.startVirtualThread(this::acceptConnections);
   }
 
-  static String formatResponse(int status, String body, String... headers) {
+  public static String formatResponse(int status, String body, String... headers) {
     StringBuilder text = new StringBuilder("HTTP/1.1 " + status + " Reason\r\n");
     for (String header : headers) {
       text.append(header).append("\r\n");
@@ -70,12 +70,12 @@ final class MockServer implements AutoCloseable {
     return text + "Content-Length: " + body.length() + "\r\n\r\n" + body;
   }
 
-  static String formatError(int status, String code, String... headers) {
+  public static String formatError(int status, String code, String... headers) {
     String body = "<Error><Code>" + code + "</Code><Message>secret</Message></Error>";
     return formatResponse(status, body, headers);
   }
 
-  int getPort() {
+  public int getPort() {
     return listener.getLocalPort();
   }
 

@@ -8,6 +8,7 @@ import dev.wayline.store.http.Endpoint;
 import dev.wayline.store.http.HttpRequest;
 import dev.wayline.store.http.HttpRequest.Header;
 import dev.wayline.store.s3.S3Signer;
+import dev.wayline.store.s3.SigningMode;
 import java.net.URI;
 import java.time.Clock;
 import java.time.Instant;
@@ -15,13 +16,17 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
+import software.amazon.awssdk.identity.spi.Identity;
+import software.amazon.awssdk.services.s3.internal.s3express.DefaultS3ExpressHttpSigner;
+import software.amazon.awssdk.services.s3.s3express.S3ExpressSessionCredentials;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 final class S3SignerTest {
@@ -38,25 +43,29 @@ final class S3SignerTest {
 
   /** One signer crosses midnight and changes credentials, so its cached key is covered too. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "",
-        "https://store.invalid:9000",
-        "https://store.invalid:443",
-        "https://[::1]:9000"
-      })
-  void matchesTheSdkSigner(String endpointUrl) {
+  @CsvSource({
+    "'', GENERAL_PURPOSE",
+    "https://store.invalid:9000, GENERAL_PURPOSE",
+    "https://store.invalid:443, GENERAL_PURPOSE",
+    "'https://[::1]:9000', GENERAL_PURPOSE",
+    "'', SESSION_CREATION",
+    "'', SESSION"
+  })
+  void matchesTheSdkSigner(String endpointUrl, SigningMode mode) {
     List<String> endpointUrls = endpointUrl.isEmpty() ? List.of() : List.of(endpointUrl);
     Endpoint endpoint =
         StoreConfig.parse("s3://bucket", endpointUrls, REGION).listEndpoints().getFirst();
-    S3Signer signer = new S3Signer(endpoint, REGION, () -> credentials, () -> now);
+    S3Signer signer = new S3Signer(endpoint, REGION, mode, () -> credentials, () -> now);
     for (int i = 0; i < 1000; i++) {
       now = now.plusMillis(random.nextInt(500));
-      credentials = CREDENTIALS.get(i / 7 % CREDENTIALS.size());
+      credentials =
+          mode == SigningMode.SESSION
+              ? AwsSessionCredentials.create("session" + i / 7, "secret", "token/+==" + i / 7)
+              : CREDENTIALS.get(i / 7 % CREDENTIALS.size());
       HttpRequest request = createRandomRequest();
 
       assertThat(new String(signer.buildSignedHead(request), US_ASCII))
-          .contains("\r\nauthorization: " + signWithSdk(endpoint, request, credentials) + "\r\n");
+          .contains("\r\nauthorization: " + signWithSdk(endpoint, request, mode) + "\r\n");
     }
   }
 
@@ -69,10 +78,13 @@ final class S3SignerTest {
             .formatted(
                 SdkHttpUtils.urlEncode(createRandomText()),
                 SdkHttpUtils.urlEncode(createRandomText()));
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
       case 0 -> createRequest("PUT", key, "", checksum, condition);
       case 1 -> createRequest("GET", key, "", new Header("range", "bytes=1-2"));
       case 2 -> createRequest("POST", "", "delete=", new Header("content-md5", "AAAA"));
+      case 3 ->
+          createRequest(
+              "GET", "", "session=", new Header("x-amz-create-session-mode", "ReadWrite"));
       default -> createRequest("GET", "", query);
     };
   }
@@ -87,7 +99,7 @@ final class S3SignerTest {
     return new String(codePoints, 0, codePoints.length);
   }
 
-  private String signWithSdk(Endpoint endpoint, HttpRequest request, AwsCredentials credentials) {
+  private String signWithSdk(Endpoint endpoint, HttpRequest request, SigningMode mode) {
     String target =
         endpoint.getPath(request.encodedKey())
             + (request.query().isEmpty() ? "" : "?" + request.query());
@@ -96,14 +108,30 @@ final class S3SignerTest {
             .method(SdkHttpMethod.fromValue(request.method()))
             .uri(URI.create("https://" + endpoint.hostHeader() + target));
     request.headers().forEach(header -> unsigned.putHeader(header.name(), header.value()));
-    return AwsV4HttpSigner.create()
+    if (mode == SigningMode.SESSION && credentials instanceof AwsSessionCredentials session) {
+      var identity =
+          S3ExpressSessionCredentials.create(
+              session.accessKeyId(), session.secretAccessKey(), session.sessionToken());
+      return signRequest(
+          DefaultS3ExpressHttpSigner.create(), identity, unsigned.build(), "s3express");
+    }
+    return signRequest(
+        AwsV4HttpSigner.create(),
+        credentials,
+        unsigned.build(),
+        mode == SigningMode.GENERAL_PURPOSE ? "s3" : "s3express");
+  }
+
+  private <I extends Identity> String signRequest(
+      HttpSigner<I> signer, I identity, SdkHttpRequest request, String service) {
+    return signer
         .sign(
             builder ->
                 builder
-                    .identity(credentials)
-                    .request(unsigned.build())
+                    .identity(identity)
+                    .request(request)
                     .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, Clock.fixed(now, ZoneOffset.UTC))
-                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, REGION)
                     .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                     .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)

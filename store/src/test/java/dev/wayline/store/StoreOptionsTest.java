@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wayline.store.http.Endpoint;
 import dev.wayline.store.s3.Addressing;
 import dev.wayline.store.s3.Encryption;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
 /** Parses options into endpoints. It opens no connection. */
 @Isolated
@@ -111,6 +114,9 @@ final class StoreOptionsTest {
     "--store=azure://account/Data, container's name",
     "--store=azure://account/data/v1., ends with",
     "--store=azure://account/data --store-encryption=AES256, is for S3",
+    "--store=s3://data--x-s3 --store-region=a, BASE--ZONE--x-s3",
+    "--store=s3://data--use1-az4--x-s3 --store-endpoint=http://127.0.0.1, not an IP address",
+    "'--store=s3://data--use1-az4--x-s3 --store-endpoint=http://a.invalid,http://b.invalid', one endpoint",
     "--store=data, s3://bucket[/prefix]",
     "--store=s3://key:password@data, s3://bucket[/prefix]",
     "--store=s3://, invalid bucket name",
@@ -172,6 +178,37 @@ final class StoreOptionsTest {
         .singleElement()
         .extracting(Endpoint::hostHeader, endpoint -> endpoint.getPath("key"))
         .containsExactly(expectedHost, expectedPath);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "data--use1-az4--x-s3, us-east-1, false, false",
+    "a--b--usw2-az1--x-s3, us-west-2, true, false",
+    "data--use1-az4--x-s3, us-east-1, false, true",
+    "data--use1-az4--x-s3, us-east-1, true, true",
+    "data--usw2-lax1-az1--x-s3, us-west-2, false, false"
+  })
+  void addressesADirectoryBucketAsTheSdkDoes(
+      String bucket, String region, boolean usesFips, boolean usesDualStack) {
+    URI expected =
+        S3EndpointProvider.defaultProvider()
+            .resolveEndpoint(
+                parameters ->
+                    parameters
+                        .bucket(bucket)
+                        .region(Region.of(region))
+                        .useFips(usesFips)
+                        .useDualStack(usesDualStack))
+            .join()
+            .endpointUrl()
+            .toUri();
+
+    assertThat(
+            StoreConfig.parse("s3://" + bucket, List.of(), region)
+                .withAddressing(new Addressing(usesFips, usesDualStack, false))
+                .listEndpoints())
+        .containsExactly(
+            new Endpoint(true, expected.getHost(), 443, expected.getHost(), expected.getPath()));
   }
 
   @Test

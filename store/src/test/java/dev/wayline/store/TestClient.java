@@ -33,7 +33,7 @@ public final class TestClient implements AutoCloseable {
   static final String AZURE_KEY = "d2F5bGluZS10ZXN0LXNlY3JldA==";
 
   /** Timeouts that a busy machine does not reach. */
-  static final ClientLimits LONG_TIMEOUTS =
+  public static final ClientLimits LONG_TIMEOUTS =
       new ClientLimits(Duration.ofMinutes(2), Duration.ofMinutes(2), 32);
 
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "test-client");
@@ -76,7 +76,7 @@ public final class TestClient implements AutoCloseable {
         new AzureService(config.prefix(), provider));
   }
 
-  static CredentialsCache<AwsCredentials> createStaticCredentials() {
+  public static CredentialsCache<AwsCredentials> createStaticCredentials() {
     return new CredentialsCache<>(() -> CREDENTIALS, Duration.ofHours(1));
   }
 

@@ -173,6 +173,10 @@ public final class StoreClient {
         handler);
   }
 
+  public long getMinCommitIntervalMillis() {
+    return store.getMinCommitIntervalMillis();
+  }
+
   public int getEndpointCount() {
     return store.getEndpointCount();
   }

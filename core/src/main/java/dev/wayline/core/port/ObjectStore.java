@@ -34,6 +34,14 @@ public interface ObjectStore {
     return 1;
   }
 
+  /**
+   * Returns the least time between two commits of a shared root, on a store so fast that unpaced
+   * ones would cost too much.
+   */
+  default long getMinCommitIntervalMillis() {
+    return 0;
+  }
+
   /** Returns less time than the store needs to restart on another disk. */
   default long getMinRestartMillis() {
     return 500;

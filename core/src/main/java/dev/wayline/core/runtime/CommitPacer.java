@@ -23,6 +23,7 @@ final class CommitPacer {
   private static final double MIN_BUSY_CPU_FRACTION = 0.5;
 
   private final Loop loop;
+  private final long minIntervalMillis;
   private long intervalMillis;
   private long periodStartMillis;
   private long periodStartCpuMillis;
@@ -31,7 +32,9 @@ final class CommitPacer {
   private boolean isServerBusy;
   private boolean isProbing;
 
-  CommitPacer(Loop loop) {
+  /** {@code minIntervalMillis} is what the store's prices ask for at any load. */
+  CommitPacer(Loop loop, long minIntervalMillis) {
+    this.minIntervalMillis = minIntervalMillis;
     this.loop = loop;
   }
 
@@ -46,7 +49,7 @@ final class CommitPacer {
         startProbe(nowMillis + PROBE_DELAY_MILLIS);
       }
     }
-    return intervalMillis;
+    return Math.max(minIntervalMillis, intervalMillis);
   }
 
   private void startProbe(long dueMillis) {

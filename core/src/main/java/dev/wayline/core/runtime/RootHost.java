@@ -68,7 +68,8 @@ public final class RootHost {
     this.machines = machines;
     this.keyRetention = new KeyRetention(storage.loop());
     long cacheBytes = storage.cacheBytes();
-    CommitPacer pacer = new CommitPacer(storage.loop());
+    CommitPacer pacer =
+        new CommitPacer(storage.loop(), storage.store().getMinCommitIntervalMillis());
     CommitLogs logs = new CommitLogs(storage, serverLogs, pacer::computeIntervalMillis);
     this.context =
         new LoopContext(

@@ -7,7 +7,12 @@ import org.junit.jupiter.api.Test;
 
 class CommitPacerTest {
   private final ScriptedStore loop = new ScriptedStore();
-  private final CommitPacer pacer = new CommitPacer(loop);
+  private final CommitPacer pacer = new CommitPacer(loop, 0);
+
+  @Test
+  void keepsTheMinimumOfTheStoreOnAnIdleServer() {
+    assertThat(new CommitPacer(loop, 20).computeIntervalMillis()).isEqualTo(20);
+  }
 
   @Test
   void busyLoopWithoutLagIsNotPaced() {

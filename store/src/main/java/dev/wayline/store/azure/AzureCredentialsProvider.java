@@ -1,6 +1,5 @@
 package dev.wayline.store.azure;
 
-import java.time.Instant;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.azure.core.credential.AccessToken;
@@ -11,6 +10,7 @@ import com.azure.identity.WorkloadIdentityCredentialBuilder;
 import dev.wayline.store.http.CredentialsCache;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,8 @@ public final class AzureCredentialsProvider implements CredentialsCache.Provider
     if (workloadIdentity == null) {
       workloadIdentity = createWorkloadIdentity();
     }
-    if (token == null || token.getExpiresAt().minus(RENEWAL_MARGIN).toInstant().isBefore(Instant.now())) {
+    if (token == null
+        || token.getExpiresAt().minus(RENEWAL_MARGIN).toInstant().isBefore(Instant.now())) {
       // The SDK reads the file again, which its issuer rotates.
       token = workloadIdentity.getTokenSync(new TokenRequestContext().addScopes(STORAGE_SCOPE));
     }

@@ -32,7 +32,9 @@ public final class HttpClient {
     this.descriptors = descriptors;
     for (Endpoint endpoint : endpoints) {
       SslContext sslContext = endpoint.usesTls() ? buildSslContext(tls) : null;
-      var selector = new AddressSelector(() -> InetAddress.getAllByName(endpoint.host()));
+      // RFC 6761 reserves these names for loopback, but the JDK would ask DNS.
+      String host = endpoint.host().endsWith(".localhost") ? "localhost" : endpoint.host();
+      var selector = new AddressSelector(() -> InetAddress.getAllByName(host));
       connectors.add(new Connector(endpoint, selector, sslContext, limits.baseTimeout()));
     }
   }

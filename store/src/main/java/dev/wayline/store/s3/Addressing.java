@@ -23,12 +23,17 @@ public record Addressing(boolean usesFips, boolean usesDualStack, boolean usesVi
 
   /** Returns the bucket's endpoint at each of {@code urls}, or without any at Amazon S3. */
   public List<Endpoint> listEndpoints(String bucket, String region, List<URI> urls) {
+    boolean isDirectory = DirectoryBuckets.isDirectoryBucket(bucket);
     if (!urls.isEmpty()) {
-      return urls.stream().map(url -> Endpoint.fromUrl(url, bucket, usesVirtualHost)).toList();
+      return urls.stream()
+          .map(url -> Endpoint.fromUrl(url, bucket, usesVirtualHost || isDirectory))
+          .toList();
     }
     String host =
-        (usesFips ? "s3-fips." : "s3.")
-            + (usesDualStack ? "dualstack." : "")
+        (isDirectory ? "s3express" : "s3")
+            + (usesFips ? "-fips" : "")
+            + (isDirectory ? "-" + DirectoryBuckets.parseZone(bucket) : "")
+            + (usesDualStack ? ".dualstack." : ".")
             + region
             + "."
             + PartitionMetadata.of(Region.of(region)).dnsSuffix();

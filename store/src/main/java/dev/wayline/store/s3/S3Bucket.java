@@ -7,4 +7,8 @@ package dev.wayline.store.s3;
  * @param hasCustomEndpoint whether the server may be another than Amazon S3
  */
 public record S3Bucket(
-    String prefix, String region, Encryption encryption, boolean hasCustomEndpoint) {}
+    String name, String prefix, String region, Encryption encryption, boolean hasCustomEndpoint) {
+  boolean isDirectory() {
+    return DirectoryBuckets.isDirectoryBucket(name);
+  }
+}

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class S3ObjectStore extends HttpObjectStore {
   public static final int UNKNOWN_QUORUM = -1;
 
+  private static final long DIRECTORY_COMMIT_INTERVAL_MILLIS = 20;
   private static final ByteString INTACT_BODY = ByteString.copyFromUtf8("Wayline checksum probe 0");
   private static final ByteString DAMAGED_BODY =
       ByteString.copyFromUtf8("Wayline checksum probe 1");
@@ -39,12 +40,15 @@ public final class S3ObjectStore extends HttpObjectStore {
   private final List<Header> encryptionHeaders;
   private final List<UploadChecksums> checksums;
   private final boolean hasCustomEndpoint;
+  private final boolean isDirectoryBucket;
 
   /** {@code checksums} has an element for each endpoint of {@code sender}. */
   S3ObjectStore(RequestSender sender, S3Bucket bucket, List<UploadChecksums> checksums) {
     super(sender, bucket.prefix(), MAX_DELETE_COUNT);
     this.checksums = checksums;
-    this.encryptionHeaders = bucket.encryption().listHeaders();
+    this.isDirectoryBucket = bucket.isDirectory();
+    // A directory bucket takes them from the session.
+    this.encryptionHeaders = isDirectoryBucket ? List.of() : bucket.encryption().listHeaders();
     this.hasCustomEndpoint = bucket.hasCustomEndpoint();
   }
 
@@ -189,8 +193,9 @@ public final class S3ObjectStore extends HttpObjectStore {
   @Override
   protected void deleteBatch(List<String> names, Consumer<DeleteResult> callback) {
     ByteString body = S3Xml.encodeDeleteRequest(storePrefix, names);
-    // DeleteObjects requires a checksum, and older stores accept only this one.
-    Header checksum = createMd5Header(body);
+    // DeleteObjects requires a checksum, and older stores accept only MD5.
+    Header checksum =
+        isDirectoryBucket ? UploadChecksums.createCrc32cHeader(body) : createMd5Header(body);
     sender.sendRequest(
         names.getFirst(),
         new HttpRequest("POST", "", "delete=", List.of(checksum), body, names.size()),
@@ -225,6 +230,12 @@ public final class S3ObjectStore extends HttpObjectStore {
   @Override
   protected Failed decodeFailure(HttpResponse response) {
     return S3Errors.toFailure(response);
+  }
+
+  /** See journal/decisions/s3-express.md. */
+  @Override
+  public long getMinCommitIntervalMillis() {
+    return isDirectoryBucket ? DIRECTORY_COMMIT_INTERVAL_MILLIS : 0;
   }
 
   // MinIO is ready 470 ms after its start, even on a busy machine.

@@ -2,6 +2,7 @@ package dev.wayline.store.s3;
 
 import dev.wayline.store.http.CredentialsCache;
 import dev.wayline.store.http.Endpoint;
+import dev.wayline.store.http.HttpClient;
 import dev.wayline.store.http.HttpObjectStore;
 import dev.wayline.store.http.RequestSender;
 import dev.wayline.store.http.RequestSigner;
@@ -19,13 +20,26 @@ public final class S3Service implements StoreService {
   /** The SDK's providers cache credentials, and renew them at least a minute before expiry. */
   private static final Duration CREDENTIALS_POLL_INTERVAL = Duration.ofSeconds(10);
 
+  /** Also the delay after a failed {@code CreateSession}. */
+  private static final Duration SESSION_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private final S3Bucket bucket;
   private final CredentialsCache<AwsCredentials> credentials;
   private final Map<Endpoint, UploadChecksums> checksumsByEndpoint = new ConcurrentHashMap<>();
 
-  public S3Service(S3Bucket bucket, CredentialsCache<AwsCredentials> credentials) {
+  /**
+   * Takes over {@code iamCredentials}. For a directory bucket, blocks during the first {@code
+   * CreateSession}.
+   */
+  public S3Service(
+      HttpClient client, S3Bucket bucket, CredentialsCache<AwsCredentials> iamCredentials) {
     this.bucket = bucket;
-    this.credentials = credentials;
+    this.credentials =
+        bucket.isDirectory()
+            ? new CredentialsCache<>(
+                new SessionProvider(client, bucket, iamCredentials, System::nanoTime),
+                SESSION_POLL_INTERVAL)
+            : iamCredentials;
   }
 
   /** Uses the standard AWS credential chain, and blocks while it is first consulted. */
@@ -55,7 +69,11 @@ public final class S3Service implements StoreService {
   @Override
   public RequestSigner createSigner(Endpoint endpoint) {
     return new S3Signer(
-        endpoint, bucket.region(), credentials::getCredentials, InstantSource.system());
+        endpoint,
+        bucket.region(),
+        bucket.isDirectory() ? SigningMode.SESSION : SigningMode.GENERAL_PURPOSE,
+        credentials::getCredentials,
+        InstantSource.system());
   }
 
   @Override
@@ -66,7 +84,10 @@ public final class S3Service implements StoreService {
 
   private UploadChecksums getChecksums(Endpoint endpoint) {
     return checksumsByEndpoint.computeIfAbsent(
-        endpoint, _ -> new UploadChecksums(/* needsMd5= */ bucket.hasCustomEndpoint()));
+        endpoint,
+        _ ->
+            new UploadChecksums(
+                /* needsMd5= */ bucket.hasCustomEndpoint() && !bucket.isDirectory()));
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class S3Signer implements RequestSigner {
 
   private final Endpoint endpoint;
   private final String region;
+  private final SigningMode mode;
   private final Supplier<@Nullable AwsCredentials> credentialsSource;
   private final InstantSource clock;
   private final MessageDigest sha256 = Digests.createSha256();
@@ -60,19 +61,19 @@ public final class S3Signer implements RequestSigner {
   public S3Signer(
       Endpoint endpoint,
       String region,
+      SigningMode mode,
       Supplier<@Nullable AwsCredentials> credentialsSource,
       InstantSource clock) {
     this.credentialsSource = credentialsSource;
     this.endpoint = endpoint;
     this.region = region;
+    this.mode = mode;
     this.clock = clock;
   }
 
   @Override
   public @Nullable String findCredentialsError() {
-    return credentialsSource.get() == null
-        ? "no AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or use a profile or a role)"
-        : null;
+    return credentialsSource.get() == null ? mode.describeMissingCredentials() : null;
   }
 
   @Override
@@ -139,7 +140,7 @@ public final class S3Signer implements RequestSigner {
 
   private Context createContext(AwsCredentials credentials, long epochSecond) {
     String timestamp = TIMESTAMP_FORMAT.format(Instant.ofEpochSecond(epochSecond));
-    List<String> scope = List.of(timestamp.substring(0, 8), region, "s3", "aws4_request");
+    List<String> scope = List.of(timestamp.substring(0, 8), region, mode.service, "aws4_request");
     Mac hmac = createHmac(("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8));
     for (String part : scope) {
       hmac = createHmac(hmac.doFinal(part.getBytes(UTF_8)));
@@ -150,7 +151,7 @@ public final class S3Signer implements RequestSigner {
     headers.add(new Header("x-amz-content-sha256", PAYLOAD_HASH));
     headers.add(new Header("x-amz-date", timestamp));
     if (credentials instanceof AwsSessionCredentials session) {
-      headers.add(new Header("x-amz-security-token", session.sessionToken().strip()));
+      headers.add(new Header(mode.tokenHeader, session.sessionToken().strip()));
     }
     return new Context(
         credentials,

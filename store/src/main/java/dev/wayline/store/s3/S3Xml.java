@@ -20,11 +20,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
-/** The XML documents of DeleteObjects and ListObjectsV2. */
+/** The XML documents of DeleteObjects, ListObjectsV2 and CreateSession. */
 public final class S3Xml {
   private S3Xml() {}
 
@@ -102,6 +105,24 @@ public final class S3Xml {
     } catch (RuntimeException e) {
       return new Failed(true, "malformed ListObjectsV2 response: " + e.getMessage());
     }
+  }
+
+  /** Throws without quoting the response, which has a secret key. */
+  static AwsCredentials decodeSession(HttpResponse response) {
+    XmlElement root = parseDocument(response, "CreateSessionResult");
+    if (root == null) {
+      throw new IllegalArgumentException("the response to CreateSession is another document");
+    }
+    List<String> values =
+        root.getElementsByName("Credentials").stream()
+            .flatMap(
+                credentials ->
+                    Stream.of("AccessKeyId", "SecretAccessKey", "SessionToken")
+                        .map(name -> getText(credentials, name).strip()))
+            .filter(value -> value.matches("[!-~]+"))
+            .toList();
+    checkArgument(values.size() == 3, "the response to CreateSession has no valid Credentials");
+    return AwsSessionCredentials.create(values.get(0), values.get(1), values.get(2));
   }
 
   /** Returns the root element, or null if the response is an error. */

@@ -12,6 +12,7 @@ import dev.wayline.store.http.Endpoint;
 import dev.wayline.store.http.HttpRequest;
 import dev.wayline.store.http.HttpRequest.Header;
 import dev.wayline.store.s3.S3Signer;
+import dev.wayline.store.s3.SigningMode;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -220,7 +221,12 @@ public final class StoreProcess implements AutoCloseable {
             .listEndpoints()
             .getFirst();
     if (kind != Kind.AZURITE) {
-      return new S3Signer(endpoint, "us-east-1", () -> CREDENTIALS, InstantSource.system())
+      return new S3Signer(
+              endpoint,
+              "us-east-1",
+              SigningMode.GENERAL_PURPOSE,
+              () -> CREDENTIALS,
+              InstantSource.system())
           .buildSignedHead(new HttpRequest("PUT", key, "", List.of(), body, 0));
     }
     List<Header> headers = List.of(new Header("x-ms-blob-type", "BlockBlob"));

@@ -128,6 +128,14 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     if (options.tls() != null && channel.pipeline().get(SslHandler.class) == null) {
       throw new S3Exception(403, "AccessDenied", "this store needs TLS");
     }
+    FullHttpResponse session =
+        request.isOnDirectoryBucket()
+            ? DirectoryBuckets.applyProtocol(request, getWallMillis())
+            : null;
+    if (session != null) {
+      sendResponse(http, session);
+      return;
+    }
     if (request.isBucketCheck()) {
       sendResponse(http, S3Responses.createResponse(200, Unpooled.EMPTY_BUFFER));
       return;
@@ -168,8 +176,12 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private long getWallMillis() {
+    return System.currentTimeMillis() + store.getFaults().getClockOffsetMillis();
+  }
+
   private String formatDate() {
-    long wallMillis = System.currentTimeMillis() + store.getFaults().getClockOffsetMillis();
+    long wallMillis = getWallMillis();
     if (wallMillis / 1000 != dateSecond) {
       dateSecond = wallMillis / 1000;
       dateText = DateFormatter.format(Date.from(Instant.ofEpochSecond(dateSecond)));

@@ -24,7 +24,10 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 
-/** Parses a path-style S3 request. The model's name of an object is {@code bucket/key}. */
+/**
+ * Parses an S3 request: in path style, or in virtual-host style for a directory bucket. The model's
+ * name of an object is {@code bucket/key}.
+ */
 final class S3Request {
   private static final int MAX_KEY_COUNT = 1000;
   private static final int MAX_KEY_BYTES = 1024;
@@ -33,13 +36,20 @@ final class S3Request {
 
   final HttpRequest http;
   final String path;
+  final boolean isVirtualHosted;
   boolean isQuietDelete;
   private final Map<String, List<String>> parameters;
 
   S3Request(HttpRequest http) {
     var decoder = new QueryStringDecoder(http.uri());
     this.http = http;
-    this.path = decoder.path();
+    String host = http.headers().get(HttpHeaderNames.HOST, "");
+    int suffixIndex = host.indexOf(DirectoryBuckets.SUFFIX + ".");
+    this.isVirtualHosted = suffixIndex >= 0;
+    this.path =
+        isVirtualHosted
+            ? "/" + host.substring(0, suffixIndex) + DirectoryBuckets.SUFFIX + decoder.path()
+            : decoder.path();
     this.parameters = decoder.parameters();
     checkArgument(path.length() > 1 && path.startsWith("/"), "path '%s' has no bucket", path);
   }
@@ -67,6 +77,17 @@ final class S3Request {
     return !hasKey()
         && parameters.isEmpty()
         && (http.method().equals(HttpMethod.PUT) || http.method().equals(HttpMethod.HEAD));
+  }
+
+  boolean isSessionCreation() {
+    return !hasKey() && parameters.containsKey("session") && http.method().equals(HttpMethod.GET);
+  }
+
+  boolean isOnDirectoryBucket() {
+    int end = path.indexOf('/', 1);
+    return path.startsWith(
+        DirectoryBuckets.SUFFIX,
+        (end < 0 ? path.length() : end) - DirectoryBuckets.SUFFIX.length());
   }
 
   /** A {@code Put} holds its own reference to {@code payload}. */

@@ -74,6 +74,17 @@ final class S3Responses {
     return createTextResponse(status, XML_TYPE, xml.append("</Error>").toString());
   }
 
+  static FullHttpResponse encodeSession(String accessKeyId, String token, Instant expiry) {
+    StringBuilder xml =
+        new StringBuilder(startDocument("CreateSessionResult")).append("<Credentials>");
+    appendElement(xml, "SessionToken", token);
+    appendElement(xml, "SecretAccessKey", "unverified");
+    appendElement(xml, "AccessKeyId", accessKeyId);
+    appendElement(xml, "Expiration", TIMESTAMP.format(expiry));
+    return createTextResponse(
+        200, XML_TYPE, xml.append("</Credentials></CreateSessionResult>").toString());
+  }
+
   static FullHttpResponse createTextResponse(int status, String contentType, String text) {
     FullHttpResponse response =
         createResponse(status, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
@@ -149,9 +160,10 @@ final class S3Responses {
     if (isUrlEncoded) {
       appendElement(xml, "EncodingType", "url");
     }
-    String key = "";
-    for (ObjectSummary object : page.objects()) {
-      key = object.name().substring(bucket.length() + 1);
+    // A directory bucket's listing is not sorted.
+    for (ObjectSummary object :
+        request.isOnDirectoryBucket() ? page.objects().reversed() : page.objects()) {
+      String key = object.name().substring(bucket.length() + 1);
       xml.append("<Contents>");
       appendElement(xml, "Key", encoder.apply(key));
       Instant modified = Instant.ofEpochMilli(object.modifiedMillis());
@@ -161,7 +173,11 @@ final class S3Responses {
       xml.append("</Contents>");
     }
     if (page.isTruncated()) {
-      String token = Base64.getEncoder().encodeToString(key.getBytes(UTF_8));
+      String lastKey =
+          page.objects().isEmpty()
+              ? ""
+              : page.objects().getLast().name().substring(bucket.length() + 1);
+      String token = Base64.getEncoder().encodeToString(lastKey.getBytes(UTF_8));
       appendElement(xml, "NextContinuationToken", token);
     }
     return createTextResponse(200, XML_TYPE, xml.append("</ListBucketResult>").toString());
