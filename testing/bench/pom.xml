@@ -24,6 +24,10 @@
       <artifactId>wayline-cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.wayline</groupId>
+      <artifactId>wayline-store</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

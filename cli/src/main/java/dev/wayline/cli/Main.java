@@ -3,6 +3,7 @@ package dev.wayline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.wayline.bench.BenchCommand;
+import dev.wayline.bench.ProveCommand;
 import dev.wayline.bench.capacity.CapacityCommand;
 import dev.wayline.cluster.DevCommand;
 import dev.wayline.server.BackupCommand;
@@ -55,6 +56,7 @@ public final class Main {
           "restore",
           "server",
           "doctor",
+          "prove",
           "inspect",
           "bench",
           "bench-capacity",
@@ -180,6 +182,7 @@ public final class Main {
       case "restore" -> RestoreCommand.class;
       case "server" -> ServerCommand.class;
       case "doctor" -> DoctorCommand.class;
+      case "prove" -> ProveCommand.class;
       case "inspect" -> InspectCommand.class;
       case "bench" -> BenchCommand.class;
       case "bench-capacity" -> CapacityCommand.class;

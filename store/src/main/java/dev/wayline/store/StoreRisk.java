@@ -2,6 +2,7 @@ package dev.wayline.store;
 
 import dev.wayline.store.http.BucketSettings;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -42,6 +43,11 @@ public enum StoreRisk {
         defaultValue = "${env:WAYLINE_ALLOW_VERSIONING:-false}",
         description = "Accept a bucket that keeps a version of each commit.")
     private boolean allowsVersioning;
+
+    public List<String> listFlags() {
+      return List.of(
+          "--allow-unsynced-store=" + allowsUnsynced, "--allow-versioning=" + allowsVersioning);
+    }
 
     /** Returns the reason for a refusal, unless the flags accept each of {@code risks}. */
     public Optional<String> findRefusal(Set<StoreRisk> risks) {

@@ -54,7 +54,7 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_VIOLATION = 1;
   static final int EXIT_GENERATOR_LIMITED = 3;
-  private static final int EXIT_FAILED = 4;
+  static final int EXIT_FAILED = 4;
   private static final int MAX_CARRIER_THREAD_COUNT = 8;
 
   @Mixin(name = "run")
@@ -127,7 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private int runBench(Workload workload)
       throws IOException, ExecutionException, InterruptedException {
-    Path directory = createOutputDirectory();
+    Path directory = createOutputDirectory(outputDirectory);
     Supervisor supervisor = new Supervisor();
     try (Target target =
             endpoints.isEmpty()
@@ -230,7 +230,7 @@ public final class BenchCommand implements Callable<Integer> {
             option -> spec.commandLine().getParseResult().hasMatchedOption(option.longestName()));
   }
 
-  private Path createOutputDirectory() throws IOException {
+  static Path createOutputDirectory(@Nullable Path outputDirectory) throws IOException {
     if (outputDirectory != null) {
       return Files.createDirectories(outputDirectory);
     }

@@ -33,7 +33,7 @@ class ModuleDependencyTest {
           Map.entry("checker", Set.of("api")),
           Map.entry("simulation", Set.of("api", "core", "checker", "simulator")),
           Map.entry("cluster", Set.of("api", "core", "store", "server", "simulator")),
-          Map.entry("bench", Set.of("api", "client", "checker", "cluster", "simulator")),
+          Map.entry("bench", Set.of("api", "client", "checker", "cluster", "simulator", "store")),
           Map.entry(
               "cli",
               Set.of("api", "core", "store", "server", "client", "simulator", "cluster", "bench")),

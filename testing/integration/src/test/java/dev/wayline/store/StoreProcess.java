@@ -14,6 +14,7 @@ import dev.wayline.store.http.HttpRequest.Header;
 import dev.wayline.store.s3.S3Signer;
 import dev.wayline.store.s3.SigningMode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -240,7 +241,7 @@ public final class StoreProcess implements AutoCloseable {
 
   private boolean tryWrite(String key, String body) {
     byte[] head = buildWriteHead(key, ByteString.copyFromUtf8(body));
-    try (Socket socket = new Socket("127.0.0.1", port)) {
+    try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
       socket.setSoTimeout(Math.toIntExact(START_TIMEOUT.toMillis()));
       socket.getOutputStream().write(head);
       socket.getOutputStream().write(body.getBytes(ISO_8859_1));

@@ -46,6 +46,7 @@ public final class ClusterOptions {
    * How to reach a store.
    *
    * @param url {@code s3://bucket/prefix}
+   * @param accessKeyId empty to let servers use the AWS settings of this process
    */
   public record StoreAccess(
       String url, List<URI> endpoints, String accessKeyId, String secretAccessKey) {}

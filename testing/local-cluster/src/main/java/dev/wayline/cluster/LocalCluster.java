@@ -3,6 +3,7 @@ package dev.wayline.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.wayline.cluster.ChildProcess.appendEnvironmentFlags;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<ChildProcess> isolatedServers = new HashSet<>();
   private final Set<ChildProcess> splitServers = new HashSet<>();
   private final List<InstrumentationFile> instrumentation = new CopyOnWriteArrayList<>();
+  private boolean isClosed;
   private volatile boolean isBucketInitialized;
   private volatile boolean isUpgradeEnabled;
   private volatile Faults faultsBeforeKill;
@@ -167,12 +170,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a server that is down, without waiting for it. */
   public synchronized void spawnServer(int index) {
+    checkState(!isClosed, "the cluster is closed");
     ChildProcess server = servers.get(index);
     List<String> storeEndpoints = storeAccess.endpoints().stream().map(URI::toString).toList();
     List<String> arguments = new ArrayList<>();
     arguments.add(ChildMain.SERVER);
     arguments.add("--store=" + storeAccess.url());
-    arguments.add("--store-endpoint=" + String.join(",", storeEndpoints));
+    if (!storeEndpoints.isEmpty()) {
+      arguments.add("--store-endpoint=" + String.join(",", storeEndpoints));
+    }
     arguments.add("--listen=" + server.getAddress());
     arguments.add("--layout=" + options.layout);
     if (options.hasSeeds) {
@@ -183,25 +189,29 @@ public final class LocalCluster implements AutoCloseable {
         isUpgradeEnabled || options.initialDistribution == null
             ? options.distribution
             : options.initialDistribution;
-    server.startProcess(
-        arguments,
-        Map.of(
-            ChildMain.INITIALIZE_VARIABLE,
-            String.valueOf(!isBucketInitialized),
-            "CLASSPATH",
-            distribution.classPath(),
-            "AWS_ACCESS_KEY_ID",
-            getAccessKeyId(index),
-            "AWS_SECRET_ACCESS_KEY",
-            storeAccess.secretAccessKey(),
-            "WAYLINE_STATE_DIRECTORY",
-            logDirectory.resolve("state").toAbsolutePath().toString(),
-            "AWS_REGION",
-            "us-east-1",
-            "AWS_EC2_METADATA_DISABLED",
-            "true"));
+    Map<String, String> environment = new HashMap<>(getAwsVariables(index));
+    environment.put(ChildMain.INITIALIZE_VARIABLE, String.valueOf(!isBucketInitialized));
+    environment.put("CLASSPATH", distribution.classPath());
+    environment.put(
+        "WAYLINE_STATE_DIRECTORY", logDirectory.resolve("state").toAbsolutePath().toString());
+    server.startProcess(arguments, environment);
     Sets.union(isolatedServers, splitServers)
         .forEach(blocked -> sendPeerCommand(server, ServerFaults.BLOCK_PEER, blocked));
+  }
+
+  private Map<String, String> getAwsVariables(int index) {
+    if (storeAccess.accessKeyId().isEmpty()) {
+      return Maps.filterKeys(System.getenv(), name -> name.startsWith("AWS_"));
+    }
+    return Map.of(
+        "AWS_ACCESS_KEY_ID",
+        getAccessKeyId(index),
+        "AWS_SECRET_ACCESS_KEY",
+        storeAccess.secretAccessKey(),
+        "AWS_REGION",
+        "us-east-1",
+        "AWS_EC2_METADATA_DISABLED",
+        "true");
   }
 
   public void waitUntilReady(int index) {
@@ -255,11 +265,13 @@ public final class LocalCluster implements AutoCloseable {
     servers.forEach(ChildProcess::killProcess);
   }
 
-  /** Kills every server at once, and drops the writes that the store has not applied yet. */
+  /** Kills every server at once, and drops the writes that the simulator has not applied yet. */
   public void killServersAndDropWrites() {
     servers.forEach(ChildProcess::sendKill);
     // Before the exits, which take longer than the writes in flight.
-    getStore().dropPendingWrites();
+    if (options.externalStore == null) {
+      getStore().dropPendingWrites();
+    }
     killServers();
   }
 
@@ -413,6 +425,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills every process, which loses nothing durable. */
   @Override
   public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
     killServers();
     simulators.killProcesses();
     storeControl.close();

@@ -10,8 +10,6 @@ import java.util.stream.Stream;
 
 /** Some seconds of the timeline. A figure is NaN when it has no data. */
 public record Rows(List<Map<String, Double>> rows) {
-  private static final double USD_PER_MILLION_WRITES = 5;
-  private static final double USD_PER_MILLION_READS = 0.4;
 
   Rows selectSeconds(IntPredicate isIncluded) {
     return new Rows(
@@ -76,9 +74,7 @@ public record Rows(List<Map<String, Double>> rows) {
   }
 
   double getUsdPerSecond() {
-    return (getBilledWriteRate() * USD_PER_MILLION_WRITES
-            + getMean(Usage.STORE_READS) * USD_PER_MILLION_READS)
-        / 1e6;
+    return StorePrices.S3_STANDARD.computeUsd(this::getMean);
   }
 
   private double getBilledWriteRate() {

@@ -163,6 +163,10 @@ public final class TrialReport {
     putFigure(report, "store_requests_per_cycle", selected.getStoreRequestsPerCycle());
     putFigure(report, "usd_per_million_cycles", selected.getUsdPerSecond() / cycleRate * 1e6);
     putFigure(report, "usd_per_hour", selected.getUsdPerSecond() * 3600);
+    putFigure(
+        report,
+        "express_usd_per_hour",
+        StorePrices.S3_EXPRESS.computeUsd(selected::getMean) * 3600);
     putFigure(report, "server_cpu_ms_per_cycle", selected.getMean(Usage.SERVER_CPU_MS) / cycleRate);
     putFigure(
         report,

@@ -85,6 +85,7 @@ final class ServerMonitor implements AutoCloseable {
       }
       if (!metrics.isEmpty()) {
         addIncrease(endpoint, Usage.SERVER_CPU_MS, ServerFigure.CPU_MS.computeValue(metrics));
+        addIncrease(endpoint, Usage.STORE_THROTTLED_REQUESTS, countThrottledRequests(metrics));
         addIncrease(endpoint, Usage.SERVER_ACK_CALLS, sumAckCalls(metrics, "count"));
         addIncrease(endpoint, Usage.SERVER_ACK_CALL_MS, 1000 * sumAckCalls(metrics, "sum"));
         metrics
@@ -97,6 +98,12 @@ final class ServerMonitor implements AutoCloseable {
         List.of(Usage.SERVER_CPU_MS, Usage.SERVER_ACK_CALLS, Usage.SERVER_ACK_CALL_MS)) {
       usage.totals().put(column, totals.getOrDefault(column, 0.0));
     }
+    // The simulator's own count is exact.
+    usage
+        .totals()
+        .putIfAbsent(
+            Usage.STORE_THROTTLED_REQUESTS,
+            totals.getOrDefault(Usage.STORE_THROTTLED_REQUESTS, 0.0));
     usage.gauges().put(Usage.SERVER_HEAP_BYTES, heapBytes.build().max().orElse(Double.NaN));
   }
 
@@ -145,6 +152,13 @@ final class ServerMonitor implements AutoCloseable {
                 Collectors.toMap(
                     match -> match.group(2),
                     match -> Double.valueOf(match.group(3).replace("Inf", "Infinity")))));
+  }
+
+  private static double countThrottledRequests(Map<String, Map<String, Double>> metrics) {
+    return metrics.getOrDefault("wayline_store_errors_total", Map.of()).entrySet().stream()
+        .filter(series -> series.getKey().matches(".*status=\"(429|503)\".*"))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
   }
 
   private static double sumAckCalls(Map<String, Map<String, Double>> metrics, String suffix) {
