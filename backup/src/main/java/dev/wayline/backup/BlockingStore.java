@@ -221,12 +221,16 @@ final class BlockingStore {
   /** Waits until listings have caught up with the creation of {@code name}. */
   void awaitListing(String name) {
     Retries retries = new Retries(name);
+    String pageToken = null;
     while (true) {
-      Page page = readPage(name, null);
+      Page page = readPage(name, pageToken);
       if (Iterables.any(page.objects(), object -> object.name().equals(name))) {
         return;
       }
-      retries.awaitRetry(page);
+      pageToken = page.nextPageToken();
+      if (pageToken == null) {
+        retries.awaitRetry(page);
+      }
     }
   }
 

@@ -26,7 +26,7 @@ public interface ObjectStore {
   /** Deletes at most {@link #MAX_DELETE_COUNT} objects. A missing object counts as deleted. */
   void delete(List<String> names, Consumer<DeleteResult> callback);
 
-  /** Lists one page of names, in any order. {@code prefix} ends with a slash. */
+  /** Lists one page of names, in any order. A page may be empty and still have a successor. */
   void list(String prefix, @Nullable String pageToken, Consumer<ListResult> callback);
 
   /** Returns the number of independent stores over which the names are sharded. */

@@ -9,6 +9,7 @@ import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.ListResult;
+import dev.wayline.core.port.ObjectStore.Page;
 import dev.wayline.core.port.ObjectStore.Precondition;
 import dev.wayline.core.port.ObjectStore.PreconditionFailed;
 import dev.wayline.core.port.ObjectStore.PutResult;
@@ -205,17 +206,29 @@ public final class S3ObjectStore extends HttpObjectStore {
 
   @Override
   public void list(String prefix, @Nullable String pageToken, Consumer<ListResult> callback) {
+    // A directory bucket lists only whole directories.
+    String listedPrefix =
+        isDirectoryBucket ? prefix.substring(0, prefix.lastIndexOf('/') + 1) : prefix;
     String query =
         (pageToken == null ? "" : "continuation-token=" + QUERY_ESCAPER.escape(pageToken) + "&")
             + "encoding-type=url&list-type=2&max-keys="
             + LIST_PAGE_SIZE
             + "&prefix="
-            + QUERY_ESCAPER.escape(storePrefix + prefix);
+            + QUERY_ESCAPER.escape(storePrefix + listedPrefix);
     sender.sendRequest(
         prefix,
         HttpRequest.createGet("", query, LIST_PAGE_SIZE),
-        response -> callback.accept(S3Xml.decodeListResponse(response, storePrefix)),
+        response ->
+            callback.accept(filterPage(S3Xml.decodeListResponse(response, storePrefix), prefix)),
         callback::accept);
+  }
+
+  private ListResult filterPage(ListResult result, String prefix) {
+    return isDirectoryBucket && result instanceof Page page
+        ? new Page(
+            page.objects().stream().filter(object -> object.name().startsWith(prefix)).toList(),
+            page.nextPageToken())
+        : result;
   }
 
   private UploadChecksums getChecksums(String name) {
