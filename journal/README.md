@@ -19,6 +19,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 |---|---|---|---|
 | [admission-queue](decisions/admission-queue.md) | 2027-01-08 | Calls that lack CPU time, memory or store requests wait in one kind of queue, with one policy for priorities and fairness. |  |
 | [admission](decisions/admission.md) | 2027-01-08 | Each operation declares one priority, and a busy loop starts calls in slices, renewals first. |  |
+| [azure-adapter](decisions/azure-adapter.md) | 2027-01-10 | Azure shares the S3 adapter's HTTP client and takes its signatures and tokens from Azure's SDK. Google Cloud Storage still lacks more than an adapter. |  |
 | [backup](decisions/backup.md) | 2027-01-08 | How a backup proves that no server runs, and how a restore changes the layout. |  |
 | [bad-workers](decisions/bad-workers.md) | 2027-01-08 | Which endings of a task use an attempt, how a failing worker backs off, and how a hung handler is ended. |  |
 | [batch-pacing](decisions/batch-pacing.md) | 2027-01-08 | A lagging loop spaces its commits on a fast store, so that each carries more calls. |  |
@@ -46,7 +47,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
 | [fewer-calls](decisions/fewer-calls.md) | 2027-01-10 | A worker sends its next long poll in the packet of its completion, and a consumer's ack can wait for messages. Routing every busy consumer to the owner was reverted. |  |
 | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) | 2027-01-10 | After any unsuccessful attempt, a handler's threads are interrupted and its subprocesses killed. Work that may be another handler's keeps the key, but is not ended. |  |
-| [fleet-failover](decisions/fleet-failover.md) | 2027-01-10 | With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and recompilation on two saturated servers; without the first two it takes 4 to 6 s in place of 7 s and more, and still misses its 3 s. |  |
+| [fleet-failover](decisions/fleet-failover.md) | 2027-01-10 | With 30,000 TLS connections a failover waited for duplicate full handshakes, late detection and idle consumers' reconnections; it now takes about its limit of 3 s in `packed`, and over 10 s in `objects`. |  |
 | [follow-up-path](decisions/follow-up-path.md) | 2027-01-10 | A commit's follow-ups share one row, and a loop sends one command to each shard. With the changes to the table, a `packed` cycle takes 6 to 7% less CPU time, and these layers 18% less; the aim was half of them. |  |
 | [full-server](decisions/full-server.md) | 2027-01-08 | A server whose memory for roots is full still accepts the calls that end work. |  |
 | [general-pauses](decisions/general-pauses.md) | 2027-01-10 | While several servers pause in turn, the failure timeout is 5 s and no weight falls, because the failovers kept an overloaded cluster collapsed. |  |
@@ -63,13 +64,16 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [key-expiry](decisions/key-expiry.md) | 2027-01-08 | Which clock measures a key's idle time, how idle keys are found and removed, and how history is kept. |  |
 | [key-index](decisions/key-index.md) | 2027-01-08 | How key names are stored for sorted listings in each layout, and what that costs a cycle. |  |
 | [key-prefetch](decisions/key-prefetch.md) | 2027-01-08 | A partition with a backlog acquires keys ahead of its workers. |  |
+| [lasting-concurrency](decisions/lasting-concurrency.md) | 2027-01-10 | A moment with three open calls made a Java client connect to every server for 20 s. Ignoring such moments removes nine tenths of the handshakes of a fleet with two workers in each process. |  |
 | [lease-suspension](decisions/lease-suspension.md) | 2027-01-08 | A client suspends a lease that lapses without a refusal, and loses it only once user code may have seen the lapse. |  |
 | [leaving-a-bad-server](decisions/leaving-a-bad-server.md) | 2027-01-08 | How both libraries leave a frozen or unready server behind a load balancer. |  |
 | [load-generator](decisions/load-generator.md) | 2027-01-08 | The design of the bench's generators, its measure of recovery and its search for the highest rate. | [generator-cost](decisions/generator-cost.md) |
 | [local-rollback-evidence](decisions/local-rollback-evidence.md) | 2027-01-10 | Each server records its witness on its own disk, and a starting server tests the records that it finds before it serves. |  |
 | [log-structured-roots](decisions/log-structured-roots.md) | 2027-01-08 | Shards, partitions and the catalog share one log-structured root, with one merge policy. | [paged-table](decisions/paged-table.md) (every entry in memory) |
+| [log-tail](decisions/log-tail.md) | 2027-01-10 | A saturated loop checkpointed each root twice a second. A tail that follows the time saves a quarter of the written bytes, a third of the writes, and 4 to 21% of the CPU time near the highest rate. |  |
 | [membership](decisions/membership.md) | 2027-01-08 | Routing while views disagree, broken links, a silent store and the failure timeout. |  |
 | [migration-of-old-buckets](decisions/migration-of-old-buckets.md) | 2027-01-10 | A starting server closes a bucket from before 0.4.0 with one CAS on a member list that no running server has changed, and one package holds all that reads older data. |  |
+| [moves-near-capacity](decisions/moves-near-capacity.md) | 2027-01-10 | A move costs about 100 MB of reads, so the rules that reacted to one second of delay saturated the cluster that they should relieve. Swaps and decreases now need longer evidence, and a weight returns early if the peers need it. |  |
 | [one-side-serves](decisions/one-side-serves.md) | 2027-01-10 | The clocks object lists the serving addresses. A server without their quorum ends no lease, and stops once it sees another side run. This replaces six classes that negotiated expiries through the store. |  |
 | [operating-runs](decisions/operating-runs.md) | 2027-01-10 | Each operator's call reuses a group's round, a queue's catalog entry or a key's lease, and only a delivery's worker and start time are added to the job cycle. |  |
 | [order-and-limit](decisions/order-and-limit.md) | 2027-01-08 | A queue with `ordered_by_key` or `max_in_flight` has one partition; what that costs. |  |
@@ -89,6 +93,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [process-group-kill](decisions/process-group-kill.md) | 2027-01-08 | A watchdog process kills a command before its lease ends, even if the CLI is killed or frozen. |  |
 | [production-worker](decisions/production-worker.md) | 2027-01-10 | Each queue keeps its own loops, which share slots. Isolated handlers run in reused, spawned processes, and the task stays in the worker. |  |
 | [prompt-feature-level](decisions/prompt-feature-level.md) | 2027-01-10 | The server that replaces the last older one activates level 4 as it registers, and plain receipts have a nonce below that level too. |  |
+| [proving-a-bucket](decisions/proving-a-bucket.md) | 2027-01-10 | `wayline prove` runs `doctor` and the checked workload on a user's bucket, and stops by the servers' own request counts before a budget is spent. |  |
 | [python-client](decisions/python-client.md) | 2027-01-08 | The Python client's transport, failure detection and renewals while a handler holds the GIL. |  |
 | [python-work-after-a-failure](decisions/python-work-after-a-failure.md) | 2027-01-10 | An exception, a loss or a cancellation ends the handler's work as a timeout does. The code that starts a thread tells work from a library's service, and a pool's users tell whether it may be terminated. |  |
 | [queue-design](decisions/queue-design.md) | 2027-01-08 | Batched items replace one object for each message; the figures of both. |  |
@@ -98,9 +103,11 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [remaining-limits](decisions/remaining-limits.md) | 2027-01-08 | Documented limits that a server or a library could prevent, and the verdict on each. |  |
 | [request-id-scope](decisions/request-id-scope.md) | 2027-01-10 | Records name their operation, no ID is reserved in a second root, and only the catalog can refuse an operation on a whole queue as a conflict. |  |
 | [request-routing](decisions/request-routing.md) | 2027-01-08 | A retry finds its request record whatever the queue's partition count has become. |  |
+| [resharding-under-load](decisions/resharding-under-load.md) | 2027-01-10 | A copy of keys survives its owner and cannot starve, tasks follow their keys' present shards, and a large cluster grows before its load; 3 to 24 servers and back then lost no lease. |  |
 | [resumed-old-servers](decisions/resumed-old-servers.md) | 2027-01-08 | What a paused server of an older release can do when it resumes after an upgrade. | [migration-of-old-buckets](decisions/migration-of-old-buckets.md) |
 | [rollback-detection](decisions/rollback-detection.md) | 2027-01-08 | A running server detects that the store went back by rewriting a witness object. |  |
 | [s3-client](decisions/s3-client.md) | 2027-01-08 | Why Wayline has its own S3 client, with its CPU time against the AWS SDK's. |  |
+| [s3-express](decisions/s3-express.md) | 2027-01-10 | A directory bucket gets sessions and commits at most every 20 ms, which saved 44% of the bill for 6 ms of wait. The real service is untested. |  |
 | [saturated-matching](decisions/saturated-matching.md) | 2027-01-08 | Matching consumers to partitions without spending a saturated server's CPU time on transfers. |  |
 | [schedules](decisions/schedules.md) | 2027-01-10 | The catalog stores each schedule, and sends its tasks through the outbox that groups use, in the commit that advances it. |  |
 | [self-sizing-queues](decisions/self-sizing-queues.md) | 2027-01-08 | A queue sets its own partition count, and a retry still meets its request record. |  |
@@ -108,11 +115,12 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [server-return](decisions/server-return.md) | 2027-01-08 | A server that returns from an isolation takes its roots back in steps. |  |
 | [server-security](decisions/server-security.md) | 2027-01-08 | Authentication and authorization happen in one place for all transports. |  |
 | [server-transports](decisions/server-transports.md) | 2027-01-08 | gRPC, HTTP and peer frames share one port. |  |
-| [shard-count](decisions/shard-count.md) | 2027-01-10 | Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops; a step still stalls in a cluster near its capacity. |  |
+| [shard-count](decisions/shard-count.md) | 2027-01-10 | Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops. |  |
 | [shared-limits](decisions/shared-limits.md) | 2027-01-10 | The catalog reserves each limit's units for partitions, which keep their quotas in memory and return them by ordered reports. A rate's burst includes the reserved tokens, so no quota needs an expiry. |  |
 | [simulating-late-requests](decisions/simulating-late-requests.md) | 2027-01-08 | The simulation delivers requests, forwards and store writes that waited for minutes. |  |
 | [simulation](decisions/simulation.md) | 2027-01-08 | The design of the deterministic simulation, and the bugs that it found. |  |
 | [single-messages](decisions/single-messages.md) | 2027-01-08 | Listing, redriving and deleting single messages while they move between partitions. |  |
+| [slot-table-publication](decisions/slot-table-publication.md) | 2027-01-10 | The table waited for a second without a change, which two joining servers never leave, so the same slots moved at each step of a weight; it now follows a second after the first change. |  |
 | [slow-servers](decisions/slow-servers.md) | 2027-01-08 | A slow server judges itself, gives up its roots and sends its clients away. |  |
 | [spreading-backlogs](decisions/spreading-backlogs.md) | 2027-01-08 | Batches and backlogs move to other partitions exactly once, with their IDs. |  |
 | [status-page](decisions/status-page.md) | 2027-01-08 | Where the status page gets its history, and how the page and the runbook are tested. |  |
@@ -126,6 +134,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [tenant-flood](decisions/tenant-flood.md) | 2027-01-08 | Keeping one tenant's flood of enqueues from delaying the others. |  |
 | [time-floor](decisions/time-floor.md) | 2027-01-10 | Each load of a root starts its new tokens and sequence numbers above the time, so an undetected rollback repeats none. |  |
 | [tls-resumption](decisions/tls-resumption.md) | 2027-01-10 | The ticket key of TLS 1.3 is derived from the TLS files, so a failover's handshake costs a survivor about 0.3 ms in place of 1 ms. |  |
+| [total-crash](decisions/total-crash.md) | 2027-01-10 | Admission took an outage's backlog for a rate, and kept producers away from idle servers; without that, a total crash in `packed` takes 10 to 12 s in place of 16. |  |
 | [unique-ids](decisions/unique-ids.md) | 2027-01-08 | Unique IDs are paged rows of a queue's first partition. |  |
 | [unsent-deliveries](decisions/unsent-deliveries.md) | 2027-01-08 | A delivery that reaches no consumer uses no attempt. |  |
 | [unsequenced-task-counts](decisions/unsequenced-task-counts.md) | 2027-01-10 | The sequencer counts its delayed arrivals, so no count pauses producers, and `ordered_by_key` cannot be turned on while a queue has messages. |  |
@@ -135,6 +144,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [virtual-cpu](decisions/virtual-cpu.md) | 2027-01-08 | The job cycle's model charges CPU time on the virtual clock. |  |
 | [warm-up](decisions/warm-up.md) | 2027-01-10 | A server that joins a busy cluster compiles its code on a private cluster in memory, is ready only at its full weight, and leaves gradually. |  |
 | [weights-by-delay](decisions/weights-by-delay.md) | 2027-01-10 | A server's weight follows its queueing delay and its throughput; the rules on CPU percentages are gone. |  |
+| [weights-in-a-full-cluster](decisions/weights-in-a-full-cluster.md) | 2027-01-10 | Near saturation, healthy servers lowered their weights and halved the goodput. A decrease now needs 10 s of evidence while the peers could not take the roots. |  |
 | [withheld-messages-flag](decisions/withheld-messages-flag.md) | 2027-01-10 | The reply has `has_withheld_messages`, and the partition no longer probes keys to prove that none of them has just become free. |  |
 | [witness-cost](decisions/witness-cost.md) | 2027-01-08 | A check of the witness takes one write, so that a quiet server's calls are not slowed. |  |
 | [young-generation](decisions/young-generation.md) | 2027-01-10 | A fixed third of the heap left a backlogged server no room for survivors, and caused a full collection every 5 s. The third is now a maximum. |  |
@@ -146,22 +156,27 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [baseline-0.4.0](measurements/baseline-0.4.0.md) | 2027-01-10 | With the new generator, 2999cb35 sustained 8,455 cycles/s in `packed` on three servers of 2 cores, and 3,769 as a third of the fleet on 1 core each; its searches in `objects` and all its overloads were cut off and are missing. |  |
 | [bench-fleet](measurements/bench-fleet.md) | 2027-01-08 | What the bench needed for 30,000 connections, stored tasks and suspended workers, and what those loads showed. |  |
 | [bounded-memory](measurements/bounded-memory.md) | 2027-01-08 | Real servers with 1 GiB heaps under large buckets, and the memory estimates against heap histograms. |  |
-| [changed-tests-review](measurements/changed-tests-review.md) | 2027-01-10 | A model that wrote none of the changes compared each changed test with its earlier form. Four were weaker; two are restored, and none was seen to hide a wrong answer. |  |
+| [changed-tests-review](measurements/changed-tests-review.md) | 2027-01-10 | A model that wrote none of the changes compared each changed test with its earlier form. Four were weaker; all are restored or replaced, and none was seen to hide a wrong answer. |  |
 | [client-call-cost](measurements/client-call-cost.md) | 2027-01-08 | The CPU time of one client call against its roofline, and the attempts that gained nothing. |  |
 | [cycle-cpu](measurements/cycle-cpu.md) | 2027-01-08 | The changes that reduced a cycle's CPU time, with each one's effect, and those that were dropped. |  |
+| [earlier-releases](measurements/earlier-releases.md) | 2027-01-10 | The performance page as it was before release 0.5.0 was measured: releases 0.1.0 to 0.4.0, and early builds of 0.5.0. It has the only figures for memory, the interfaces and operating runs. |  |
 | [fairness](measurements/fairness.md) | 2027-01-08 | Directed tests of fairness and resumption on the virtual clock, with their figures and the bugs that they found. |  |
 | [fault-rows](measurements/fault-rows.md) | 2027-01-10 | The slow server and the failed calls were faults of the client; a failover still waits for reconnections, and a total crash for its enqueues. |  |
 | [fleet-cpu](measurements/fleet-cpu.md) | 2027-01-08 | CPU time limits the fleet of 30,000 connections; the runs in both layouts. |  |
 | [fleet-http](measurements/fleet-http.md) | 2027-01-08 | The cause of a 15 s stall with 30,000 HTTP clients, and the results after the changes. |  |
 | [front-end-cpu](measurements/front-end-cpu.md) | 2027-01-10 | Decoding, the frontend and routing take 18% of a cycle, no method over 1.5%. Fewer copies saved 12% of the allocation and about 2% of the time; sockets and TLS cost as much again. |  |
+| [highest-rate](measurements/highest-rate.md) | 2027-01-10 | Three servers of 2 cores carry 14,700 cycles/s within the limits, against an aim of 20,000. With the fleet's 30,000 TLS connections they fail at 11,200. Batched PostgreSQL is still faster. |  |
 | [hot-lease](measurements/hot-lease.md) | 2027-01-08 | Order and hand-off rate with 3,000 waiters and 3,000 pollers on one key. |  |
 | [independent-check-0-5](measurements/independent-check-0-5.md) | 2027-01-10 | Schedules lost tasks and follow-ups in `packed`, and the Python worker's child processes had four faults. The audit found no violation across logs and shard changes. |  |
 | [independent-check](measurements/independent-check.md) | 2027-01-08 | The audits that models wrote from the documentation alone, with their findings and runs. |  |
+| [light-load](measurements/light-load.md) | 2027-01-10 | No cycle is slower than in 0.4.0. Follow-ups in `packed` on S3 Express had become three times as slow, because the relays' interval ignored the store's latency. |  |
+| [manual-trial](measurements/manual-trial.md) | 2027-01-10 | A new user's scheduled pipeline gave the right report in both layouts, through a poison task and killed servers. |  |
 | [memory-latency](measurements/memory-latency.md) | 2027-01-08 | Experiments that looked for one cause behind a flat CPU profile, and found none. |  |
 | [objects-cycle](measurements/objects-cycle.md) | 2027-01-10 | Redirects, checks and relays made a quarter of the cycle's latency. The CPU time is flat, and its aim of 0.60 ms was not shown. |  |
 | [overload-decline](measurements/overload-decline.md) | 2027-01-08 | An unsuccessful search, on small clusters, for the cause of the decline of twelve overloaded servers. |  |
 | [overload-trial](measurements/overload-trial.md) | 2027-01-09 | Whether holders keep their leases on twelve servers that share four CPUs. |  |
 | [postgres-comparison](measurements/postgres-comparison.md) | 2027-01-08 | The job cycle on PostgreSQL and on Wayline, with and without batches. |  |
+| [real-stores](measurements/real-stores.md) | 2027-01-10 | The audit on Ceph, Azurite, MinIO and a simulated directory bucket; the peak on Ceph with kills; requests and bills for 300 and 30,000 workers. |  |
 | [review-of-changed-tests-0-5](measurements/review-of-changed-tests-0-5.md) | 2027-01-10 | A review of each test and checker changed since 0.4.0 restored nine checks, none of which then found a bug, and left three gaps. |  |
 | [review-of-changed-tests-rebuild](measurements/review-of-changed-tests-rebuild.md) | 2027-01-10 | Most changed tests are as strict as before. Two changes to the tests of network partitions hide regressions, and three smaller ones lose coverage. |  |
 | [review](measurements/review.md) | 2027-01-08 | A model's review of changed fault tests, the S3 adapter, the transports and first use. |  |
@@ -172,6 +187,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
+| [twenty-times-the-peak](measurements/twenty-times-the-peak.md) | 2027-01-10 | Questions for separate machines; the runs have not been made yet. |  |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is a little over twice its limit, and is mostly the store's writes. Its CPU time is 3.7 times the limit in `packed` and 2.9 times in `objects`, evenly on all servers. |  |
 
 ## Bugs
@@ -205,6 +221,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cli-unkillable-command](bugs/cli/cli-unkillable-command.md) | 2027-01-09 | The CLI released the lease of a command that it could not kill |  |
 | [cli-work-wait-exits-early](bugs/cli/cli-work-wait-exits-early.md) | 2027-01-09 | `work --wait` lost its consumers one by one, and exited early |  |
 | [cli-work-wait-kills-job](bugs/cli/cli-work-wait-kills-job.md) | 2027-01-09 | `work --wait --concurrency` killed its commands in an outage |  |
+| [exit-waits-for-a-reused-process-id](bugs/cli/exit-waits-for-a-reused-process-id.md) | 2027-01-10 | `wayline dev` waited for a process that had reused a dead server's ID |  |
 | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) | 2027-01-10 | `work` killed the output filter of a step under `timeout` | [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) (what remains) |
 | [inspect-empty-name](bugs/cli/inspect-empty-name.md) | 2027-01-09 | `wayline inspect object ""` printed a stack trace |  |
 | [launcher-inherits-glob-options](bugs/cli/launcher-inherits-glob-options.md) | 2027-01-09 | The launcher failed with the caller's `noglob` or `failglob` |  |
@@ -223,6 +240,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [corrected-clock-shortens-delay](bugs/cluster/corrected-clock-shortens-delay.md) | 2027-01-09 | A slow clock that was corrected during a restart shortened delays | [store-date-header](decisions/store-date-header.md) |
 | [fast-clock-without-saved-time](bugs/cluster/fast-clock-without-saved-time.md) | 2027-01-09 | A fast wall clock ended delays in a bucket without a saved cluster time | [store-date-header](decisions/store-date-header.md) |
 | [one-fast-clock-ends-delays](bugs/cluster/one-fast-clock-ends-delays.md) | 2027-01-09 | One server with a fast clock advanced a running cluster's time |  |
+| [overload-starves-a-shard](bugs/cluster/overload-starves-a-shard.md) | 2027-01-10 | A general overload starved a shard for minutes |  |
 | [refusal-hidden-by-stack-traces](bugs/cluster/refusal-hidden-by-stack-traces.md) | 2027-01-09 | Stack traces hid why a server had refused its bucket |  |
 | [replaced-forwards-follow-the-root](bugs/cluster/replaced-forwards-follow-the-root.md) | 2027-01-09 | Copies of a forward accumulated while views flapped |  |
 | [restart-recovers-clock-lag](bugs/cluster/restart-recovers-clock-lag.md) | 2027-01-09 | A restart counted the cluster time's lag as downtime |  |
@@ -409,6 +427,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [interrupted-delete-hides-queue](bugs/queues/interrupted-delete-hides-queue.md) | 2027-01-09 | An interrupted `DeleteQueue` hid a queue that was in use |  |
 | [key-checks-starve-priorities](bugs/queues/key-checks-starve-priorities.md) | 2027-01-09 | Tasks of held keys starved the lower priorities |  |
 | [key-head-overtakes-upgraded-task](bugs/queues/key-head-overtakes-upgraded-task.md) | 2027-01-09 | A high-priority task overtook its key's task from before the upgrade |  |
+| [limit-changes-its-kind](bugs/queues/limit-changes-its-kind.md) | 2027-01-10 | A limit that became a concurrency limit missed the deliveries in flight |  |
 | [listing-omits-moves-of-closed-partition](bugs/queues/listing-omits-moves-of-closed-partition.md) | 2027-01-09 | A listing omitted the messages that had left a closed partition |  |
 | [long-polls-fail-during-moves](bugs/queues/long-polls-fail-during-moves.md) | 2027-01-10 | The proof of emptiness needed a moment at which no partition had a move in progress, and a busy `packed` queue has none. |  |
 | [nacked-task-survives-purge](bugs/queues/nacked-task-survives-purge.md) | 2027-01-09 | A task whose nack had succeeded survived a later purge |  |
@@ -542,6 +561,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [minio-drives-pass-probe](bugs/store/minio-drives-pass-probe.md) | 2027-01-09 | MinIO with several drives passed the probe |  |
 | [probe-skips-endpoint](bugs/store/probe-skips-endpoint.md) | 2027-01-09 | The store probe passed without reaching every endpoint |  |
 | [probe-takes-throttling-as-verdict](bugs/store/probe-takes-throttling-as-verdict.md) | 2027-01-09 | The store probe took a proxy's 429 as a verdict |  |
+| [requests-after-an-outage](bugs/store/requests-after-an-outage.md) | 2027-01-10 | Needless store requests after an outage |  |
 | [s3-and-grpc-mismatches](bugs/store/s3-and-grpc-mismatches.md) | 2027-01-10 | Mismatches with the documents of Amazon S3 and gRPC |  |
 | [seaweedfs-stores-damaged-upload](bugs/store/seaweedfs-stores-damaged-upload.md) | 2027-01-09 | SeaweedFS stored damaged uploads, and does not sync |  |
 | [truncated-object-not-reported](bugs/store/truncated-object-not-reported.md) | 2027-01-09 | A truncated object was never reported as damaged |  |
