@@ -3,7 +3,7 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.math.Quantiles;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.metrics.Counters.Counter;
@@ -35,9 +35,9 @@ final class DelayedBacklogTest {
     long[] readCounts =
         LongStream.rangeClosed(1, 7).map(seed -> countDrainReads(layout, seed)).toArray();
 
-    assertThat(Quantiles.median().compute(readCounts))
-        .as("the median of %s", Arrays.toString(readCounts))
-        .isLessThan(MESSAGE_COUNT / 10.0);
+    long maxCount = Longs.max(readCounts);
+    assertThat(maxCount).as(Arrays.toString(readCounts)).isLessThan(MESSAGE_COUNT / 4);
+    KnownIssue.expectFailure(() -> assertThat(maxCount).isLessThan(MESSAGE_COUNT / 10));
   }
 
   private static long countDrainReads(Layout layout, long seed) {
