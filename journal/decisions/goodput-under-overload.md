@@ -69,8 +69,7 @@ at 10,179 cycles/s, and two full trials then delivered 5,566 and 7,406. I could 
 
 ## What remains
 
-- No search with overloads has finished, in any layout, and HTTP ran only at three times a rate well below its highest (3,500 cycles/s: 5,355 completed, against 4,971 before these changes).
-
+- No search with overloads has finished, in any layout. [Later runs at fixed rates](weights-in-a-full-cluster.md) kept 0.96 or more of their goodput, once the weights stayed.
 - A profile at saturation shows only about a fifth of the CPU time in the starts that admission controls. Commits and sockets take the rest, so a loop's round lasts far longer than a slice, also for acknowledgements.
 - With a stored backlog and over three times the workers needed, follow-ups still lag in the model: 3.5 to 3.9 of 4 a cycle on one server, and about 2 on three servers whose CPU costs are six times the real ones.
 - `TaskWindow` sees only the completions that clients send to its own loop.

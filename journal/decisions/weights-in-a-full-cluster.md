@@ -30,3 +30,32 @@ The cost is that a fault in a full cluster is answered later, by those 10 or 2.5
 
 ## Result
 
+Three servers of one core, with the ahead-of-time cache, on a machine of 32 cores (AMD EPYC) that ran four such clusters side by side. One run each:
+
+```sh no-run
+./wayline bench --scale 0.33 --server-cores 1 --server-heap-mib 4000 --stores 2 --ramp 70 --warmup 95 --duration 20 \
+  --overload 2,3 --layout LAYOUT --rate-factor FACTOR --workload WORKLOAD
+```
+
+The fleet is `peak.json --connections 10000 --secure --enqueue-batch 1000`, and the others are `peak-small.json`. HTTP had a warm-up of 65 s.
+
+| Load | Layout | `FACTOR` | Reference, cycles/s | Its wait p99, s | Goodput at 2 times | At 3 times |
+|---|---|--:|--:|--:|--:|--:|
+| Fleet | `objects` | 1 | 2,850 | 3.6 | 1.12 | 1.03* |
+| Fleet | `packed` | 1.7 | 4,497 | 0.6 | 0.96 | 1.01* |
+| Single enqueues | `objects` | 1.8 | 4,559 | 2.1 | 0.99 | 0.96* |
+| Single enqueues | `packed` | 3.75 | 9,779 | 1.8 | 1.10† | 1.25† |
+| HTTP | `packed` | 2.8 | 7,667 | 13 | Not run | 1.02 |
+
+\* From the timeline, because the run reached its time limit during the drain. Its interrupted jobs are unknown. † The generator was beyond its limits.
+
+The six overloads that ended had no interrupted job and no lost lease. One weight fell in the five clusters, by an eighth; the four searches before had at least seven decreases, but also ran longer and at other rates.
+So the gain is not an alternating comparison.
+
+**These are not runs of the searches.** Four searches did not end within 620 s, so each reference is a fixed rate near their last trials. Four of the five were beyond the latency limits, so a search would choose a lower reference.
+No run reached its history check. The excess enqueues fail in their clients: up to 396,000 in an overload of single enqueues, and 83 batches in the fleet.
+
+## What remains
+
+- After its one decrease, `objects` with single enqueues ended both drains at 3,600 cycles/s, with 83 to 92% of its CPU time in use. That is unexplained.
+- A cold server of one core without the cache served about 170 cycles/s for its first minute under the fleet's connections. Its compiler was busy throughout; its loop was not profiled.

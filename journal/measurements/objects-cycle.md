@@ -93,3 +93,6 @@ One run of each on a host where the generators took 0.65 to 0.77 ms a cycle, aga
 | `objects`, single enqueues, 11,000 offered to servers of 2 cores | After | 5,533 | 1.04 | Overloaded, with 19,522 failed calls | 7.6 |
 
 **Every run of `objects` missed its limits.** The first three were still draining the backlog of their cold start, which is why their rates exceed 8,000.
+
+Later, three servers of 2 cores under the whole fleet, with the cache and 40 s of warm-up, completed 6,508 of the 8,000 cycles/s at 0.91 ms each, with a wait p99 of 13 s (one run, beside another cluster; no violation or interrupted job).
+They used all six cores, of which the compilers had 6 to 9%, and no weight fell. So that load needs a cycle of under 0.75 ms, and is not a matter of the cold start alone.
