@@ -170,7 +170,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [hot-lease](measurements/hot-lease.md) | 2027-01-08 | Order and hand-off rate with 3,000 waiters and 3,000 pollers on one key. |  |
 | [independent-check-0-5](measurements/independent-check-0-5.md) | 2027-01-10 | Schedules lost tasks and follow-ups in `packed`, and the Python worker's child processes had four faults. The audit found no violation across logs and shard changes. |  |
 | [independent-check](measurements/independent-check.md) | 2027-01-08 | The audits that models wrote from the documentation alone, with their findings and runs. |  |
-| [light-load](measurements/light-load.md) | 2027-01-10 | No cycle is slower than in 0.4.0. Follow-ups in `packed` on S3 Express had become three times as slow, because the relays' interval ignored the store's latency. |  |
+| [light-load](measurements/light-load.md) | 2027-01-10 | A cycle is as fast as in 0.4.0, or faster. Follow-ups in `packed` on S3 Express had become three times as slow, because the relays' interval ignored the store's latency. |  |
 | [manual-trial](measurements/manual-trial.md) | 2027-01-10 | A new user's scheduled pipeline gave the right report in both layouts, through a poison task and killed servers. |  |
 | [memory-latency](measurements/memory-latency.md) | 2027-01-08 | Experiments that looked for one cause behind a flat CPU profile, and found none. |  |
 | [objects-cycle](measurements/objects-cycle.md) | 2027-01-10 | Redirects, checks and relays made a quarter of the cycle's latency. The CPU time is flat, and its aim of 0.60 ms was not shown. |  |
