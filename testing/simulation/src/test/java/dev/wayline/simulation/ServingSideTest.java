@@ -170,7 +170,7 @@ final class ServingSideTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1_000, 2_000, 3_000, 20_000})
+  @ValueSource(ints = {1_000, 2_000, 3_000, 6_000, 9_000, 12_000, 15_000, 18_000, 20_000, 25_000})
   void outageCausesNoTakeover(int outageMillis) {
     List<String> minority = List.of(addresses.getFirst());
     splitOff(minority);
