@@ -81,6 +81,19 @@ final class RollbackDetectionTest {
         Request.newBuilder().setRenew(RenewRequest.newBuilder().setKey(KEY).setToken(firstToken)));
   }
 
+  /** The repeat of the write that marks the rollback fails, so only a read shows the mark. */
+  @Test
+  void repeatedWriteOfTheMarkerStillRaisesTheAlarm() {
+    long backupMicros = scheduler.getMicros();
+    runLoad(3_000);
+    scheduler.runForMillis(10_000);
+    store.setFaults(RollbackRun.HEALTHY.withRepeatedWrites(1));
+    rollBack(backupMicros);
+    scheduler.runForMillis(8_000);
+
+    assertThat(cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isOne();
+  }
+
   /** On any other store, the CAS of a root that was just written is itself the check. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
