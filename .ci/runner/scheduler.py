@@ -22,6 +22,8 @@ class Stage:
     dependencies: list[str] = field(default_factory=list)
     slot_count: int = 0
     environment: dict[str, str] = field(default_factory=dict)
+    # No other stage starts while this one is ready or running.
+    blocks_others: bool = False
 
     def get_suite_name(self) -> str:
         """The stages of a suite that has several are named SUITE:PART."""
@@ -67,7 +69,7 @@ class Scheduler:
                 ready_stages = [stage for stage in pending_stages if self._is_ready(stage)]
                 if not ready_stages and not self._running_stages:
                     return
-                for stage in ready_stages:
+                for stage in self._select_startable(ready_stages):
                     if (indexes := self._slots.try_acquire(stage.slot_count)) is not None:
                         pending_stages.remove(stage)
                         self._start_stage(stage, indexes)
@@ -75,6 +77,11 @@ class Scheduler:
                 self._reap_children()
         finally:
             _kill_descendants()
+
+    def _select_startable(self, ready_stages: list[Stage]) -> list[Stage]:
+        if any(running.stage.blocks_others for running in self._running_stages.values()):
+            return []
+        return [stage for stage in ready_stages if stage.blocks_others][:1] or ready_stages
 
     def _is_ready(self, stage: Stage) -> bool:
         return all(

@@ -108,6 +108,8 @@ def _create_integration_stages(
         stages.append(_create_junit_stage(name, module, stage_classes, jvm_flags))
         stages[-1].dependencies += dependencies
         stages[-1].command += arguments
+        # It compares the cycles of two periods, so both must get the same CPU time.
+        stages[-1].blocks_others = name == "integration:OutageScenarioTest"
         if name == "integration":
             # The optimizing compiler would use more CPU time than it saves in so short a run.
             for variable in ("WAYLINE_SERVER_JVM_FLAGS", "WAYLINE_STORE_JVM_FLAGS"):

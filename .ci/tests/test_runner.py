@@ -67,6 +67,15 @@ def test_kills_a_daemon_that_a_stage_leaves_behind(run_stages, tmp_path):
     assert not Path(f"/proc/{pid}").exists()
 
 
+def test_blocking_stage_ends_before_others_start_even_if_it_fails(run_stages, tmp_path):
+    _, output = run_stages(
+        create_stage("other", f"test -e {tmp_path}/ended"),
+        create_stage("blocking", f"sleep 0.5; touch {tmp_path}/ended; false", blocks_others=True),
+    )
+
+    assert "other passed" in output
+
+
 def test_stage_waits_for_its_slots(run_stages, tmp_path):
     has_passed, _ = run_stages(
         create_stage("first", f"sleep 0.3; touch {tmp_path}/done", slot_count=1),

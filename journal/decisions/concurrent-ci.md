@@ -71,5 +71,6 @@ because a test with two clusters could deadlock.
 | `CapacityTest`, `leases` | The run cancelled a slow call when another was refused, and failed on the unknown outcome | Repeat the call with its request ID |
 | `BenchSmokeTest` | It requires a cycle to finish within the 15 s of the measurement. At a load above 120, a cold server gets about 0.4 cores, and all cycles finish later. | None but the limit on the load. All 9 cases passed in 210 s at a load near 65. |
 | `OutageScenarioTest`, `CliJobsTest` | One failure each at a load of 275, which were not traced further | None; they passed under the chosen limit |
+| `OutageScenarioTest`, later | At a load of 190, the hot key's cycles after the outage were 14 and 20 in the two layouts at once, against over 56 before it. In four starved runs that rate moved between 1 and 16 a second, before the outage too | No other suite starts until it has ended, which adds a minute. The test is unchanged |
 
-The audit's failure in that run was not from load: its check of groups lacked the new state `failed`.
+The audit's failure in the first run was not from load: its check of groups lacked the new state `failed`.
