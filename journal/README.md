@@ -174,6 +174,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [manual-trial](measurements/manual-trial.md) | 2027-01-10 | A new user's scheduled pipeline gave the right report in both layouts, through a poison task and killed servers. |  |
 | [memory-latency](measurements/memory-latency.md) | 2027-01-08 | Experiments that looked for one cause behind a flat CPU profile, and found none. |  |
 | [objects-cycle](measurements/objects-cycle.md) | 2027-01-10 | Redirects, checks and relays made a quarter of the cycle's latency. The CPU time is flat, and its aim of 0.60 ms was not shown. |  |
+| [operations-by-interface](measurements/operations-by-interface.md) | 2027-01-10 | With 100,000 groups or messages, every first page took under 0.6 s. Limits and schedules take one or two commits at any count. |  |
 | [overload-decline](measurements/overload-decline.md) | 2027-01-08 | An unsuccessful search, on small clusters, for the cause of the decline of twelve overloaded servers. |  |
 | [overload-trial](measurements/overload-trial.md) | 2027-01-09 | Whether holders keep their leases on twelve servers that share four CPUs. |  |
 | [postgres-comparison](measurements/postgres-comparison.md) | 2027-01-08 | The job cycle on PostgreSQL and on Wayline, with and without batches. |  |
