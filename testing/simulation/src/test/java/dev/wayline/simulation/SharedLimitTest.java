@@ -18,9 +18,11 @@ import dev.wayline.api.v1.PutLimitRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.Profile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
@@ -199,8 +201,10 @@ final class SharedLimitTest {
     assertThat(queues.listLimits()).isEmpty();
   }
 
-  @Test
-  void limitChangesItsKindOnlyOnceNoQueueNamesIt() {
+  @ParameterizedTest
+  @EnumSource(names = {"INSTANT", "S3_STANDARD"})
+  void limitChangesItsKindOnlyOnceNoQueueNamesIt(Profile profile) {
+    script.cluster.getStore().setProfile(profile);
     queues.putLimit(newRate("slots", 100, 100));
     queues.fillQueue("old", 1, 5, "slots");
     queues.startWorkers("old", 5, 1, () -> ENDLESS_MILLIS);

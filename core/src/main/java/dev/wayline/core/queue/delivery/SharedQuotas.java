@@ -49,6 +49,7 @@ public final class SharedQuotas extends BackgroundJob {
   private LimitUsage lastReport = LimitUsage.getDefaultInstance();
   private long reportNumber;
   private long reportMillis;
+  private long reportedQueueVersion;
   private boolean isReportRequested;
   private boolean mustCommit = true;
 
@@ -177,7 +178,9 @@ public final class SharedQuotas extends BackgroundJob {
     }
     long repeatMillis =
         report.getCouldDeliver() ? WINDOW_MILLIS : isWaiting ? REPEAT_MILLIS : Long.MAX_VALUE;
+    // Between two ticks, the queue may have dropped a limit and named it again, with another kind.
     if (isReportRequested
+        || partition.getQueue().getVersion() != reportedQueueVersion
         || !report.build().equals(lastReport)
         || nowMillis - reportMillis >= repeatMillis) {
       sendReport(report, nowMillis);
@@ -222,6 +225,7 @@ public final class SharedQuotas extends BackgroundJob {
     unreportedCount = 0;
     isReportRequested = false;
     reportMillis = nowMillis;
+    reportedQueueVersion = partition.getQueue().getVersion();
     // The time keeps the number rising if this partition is evicted and loaded within one term.
     reportNumber = Math.max(reportNumber + 1, nowMillis);
     long term = root.getNumberFloor() + root.getTerm();
