@@ -163,6 +163,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [earlier-releases](measurements/earlier-releases.md) | 2027-01-10 | The performance page as it was before release 0.5.0 was measured: releases 0.1.0 to 0.4.0, and early builds of 0.5.0. It has the only figures for memory, the interfaces and operating runs. |  |
 | [fairness](measurements/fairness.md) | 2027-01-08 | Directed tests of fairness and resumption on the virtual clock, with their figures and the bugs that they found. |  |
 | [fault-rows](measurements/fault-rows.md) | 2027-01-10 | The slow server and the failed calls were faults of the client; a failover still waits for reconnections, and a total crash for its enqueues. |  |
+| [fleet-0-5](measurements/fleet-0-5.md) | 2027-01-10 | `packed` takes 0.46 ms of CPU time a cycle against 0.80, where the target is 0.30. `objects` met the limits in one run of three on each release. |  |
 | [fleet-cpu](measurements/fleet-cpu.md) | 2027-01-08 | CPU time limits the fleet of 30,000 connections; the runs in both layouts. |  |
 | [fleet-http](measurements/fleet-http.md) | 2027-01-08 | The cause of a 15 s stall with 30,000 HTTP clients, and the results after the changes. |  |
 | [front-end-cpu](measurements/front-end-cpu.md) | 2027-01-10 | Decoding, the frontend and routing take 18% of a cycle, no method over 1.5%. Fewer copies saved 12% of the allocation and about 2% of the time; sockets and TLS cost as much again. |  |
