@@ -169,6 +169,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [front-end-cpu](measurements/front-end-cpu.md) | 2027-01-10 | Decoding, the frontend and routing take 18% of a cycle, no method over 1.5%. Fewer copies saved 12% of the allocation and about 2% of the time; sockets and TLS cost as much again. |  |
 | [highest-rate](measurements/highest-rate.md) | 2027-01-10 | Three servers of 2 cores carry 14,700 cycles/s within the limits, against an aim of 20,000. With the fleet's 30,000 TLS connections they fail at 11,200. Batched PostgreSQL is still faster. |  |
 | [hot-lease](measurements/hot-lease.md) | 2027-01-08 | Order and hand-off rate with 3,000 waiters and 3,000 pollers on one key. |  |
+| [independent-check-0-5-final](measurements/independent-check-0-5-final.md) | 2027-01-10 | One find, now fixed: a limit that changed from a rate to a concurrency missed the deliveries in flight. No data was lost under faults, in upgrades, or while the shard count rose and fell. |  |
 | [independent-check-0-5](measurements/independent-check-0-5.md) | 2027-01-10 | Schedules lost tasks and follow-ups in `packed`, and the Python worker's child processes had four faults. The audit found no violation across logs and shard changes. |  |
 | [independent-check](measurements/independent-check.md) | 2027-01-08 | The audits that models wrote from the documentation alone, with their findings and runs. |  |
 | [light-load](measurements/light-load.md) | 2027-01-10 | A cycle is as fast as in 0.4.0, or faster. Follow-ups in `packed` on S3 Express had become three times as slow, because the relays' interval ignored the store's latency. |  |
