@@ -179,6 +179,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [operations-by-interface](measurements/operations-by-interface.md) | 2027-01-10 | With 100,000 groups or messages, every first page took under 0.6 s. Limits and schedules take one or two commits at any count. |  |
 | [overload-decline](measurements/overload-decline.md) | 2027-01-08 | An unsuccessful search, on small clusters, for the cause of the decline of twelve overloaded servers. |  |
 | [overload-trial](measurements/overload-trial.md) | 2027-01-09 | Whether holders keep their leases on twelve servers that share four CPUs. |  |
+| [planted-bugs-0-5](measurements/planted-bugs-0-5.md) | 2027-01-10 | All 184 planted bugs are caught. Three escaped 400 random seeds and one its directed test, so each of those got a new or a wider test. |  |
 | [postgres-comparison](measurements/postgres-comparison.md) | 2027-01-08 | The job cycle on PostgreSQL and on Wayline, with and without batches. |  |
 | [real-stores](measurements/real-stores.md) | 2027-01-10 | The audit on Ceph, Azurite, MinIO and a simulated directory bucket; the peak on Ceph with kills; requests and bills for 300 and 30,000 workers. |  |
 | [review-of-changed-tests-0-5](measurements/review-of-changed-tests-0-5.md) | 2027-01-10 | A review of each test and checker changed since 0.4.0 restored nine checks, none of which then found a bug, and left three gaps. |  |
