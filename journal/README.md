@@ -188,11 +188,11 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
 | [table-cpu](measurements/table-cpu.md) | 2027-01-08 | The changes that reduced the CPU time of flushes, lookups and commits. |  |
-| [ten-times-the-peak](measurements/ten-times-the-peak.md) | 2027-01-10 | Twelve separate servers carry 48,000 cycles/s within the limits and saturate near 75,000; 24 carry 96,000. Where their time goes, and what limits 100 servers and Amazon S3. |  |
+| [ten-times-the-peak](measurements/ten-times-the-peak.md) | 2027-01-10 | Twelve separate servers carry 48,000 cycles/s within the limits and saturate near 75,000; 24 carry 96,000. Where their time goes, and what limits 100 servers and Amazon S3. | [twenty-times-the-peak](measurements/twenty-times-the-peak.md) |
 | [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
-| [twenty-times-the-peak](measurements/twenty-times-the-peak.md) | 2027-01-10 | Questions for separate machines; the runs have not been made yet. |  |
+| [twenty-times-the-peak](measurements/twenty-times-the-peak.md) | 2027-01-10 | No target holds on shared hosts. Twelve servers held 48,000 cycles/s on quiet ones, and only 32,000 on the final code on busy ones; 24 carried 104,000 outside the limits. Where their time goes, and what limits 100 servers and Amazon S3. |  |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is a little over twice its limit, and is mostly the store's writes. Its CPU time is 3.7 times the limit in `packed` and 2.9 times in `objects`, evenly on all servers. |  |
 
 ## Bugs
