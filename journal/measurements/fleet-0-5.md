@@ -23,3 +23,16 @@ No run had a violation, a failed call, a lost lease or a saturated generator.
 
 In the second `packed` run of ed4161d9, the unchanged generator also took 5.7 cores against 4.1, so the host was probably slower. The median wait is 18 ms longer than in 0.4.0.
 The medians of `objects` show no gain. Its only pair without steal time shows 22% less CPU time.
+
+## Other rows
+
+One run each of f33b8d91, of 24 to 30 s, on the same kind of machine. None had a violation, a failed call, a lost lease or over 0.5% of steal time. The first two are fixed rates, and not searches.
+
+| Row | Layout | Cycles/s | Wait p99, ms | Cycle p50 / p99, ms | CPU ms a cycle | Within the limits |
+|---|---|--:|--:|---|--:|---|
+| Three servers of 2 cores | `packed` | 15,153 | 636 | 408 / 883 | 0.330 | Yes |
+| | `objects` | 7,182 | 527 | 432 / 779 | 0.688 | Yes |
+| The peak, with single calls | `packed` | 8,000 | 289 | 226 / 422 | 0.443 | Yes |
+| | `objects` | 8,003 | 410 | 378 / 596 | 0.731 | Yes |
+| The fleet over HTTP | `packed` | 8,000 | 496 | 441 / 692 | 0.580 | Yes |
+| | `objects` | 8,577 | 2,316 | 594 / 4,977 | 1.039 | No |
