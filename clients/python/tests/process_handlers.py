@@ -1,16 +1,25 @@
 """Handlers that a child process can import."""
 
+import contextlib
+import contextvars
 import fcntl
+import multiprocessing
 import os
 import re
+import shlex
+import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
+import types
+import urllib.error
 from pathlib import Path
 
 import wayline
 
+CURRENT_SPAN = contextvars.ContextVar("current_span")
 WAIT_FOR_DELETION = "import os, sys, time\nwhile os.path.exists(sys.argv[1]): time.sleep(0.1)"
 
 
@@ -68,3 +77,98 @@ def hold_gil_and_lock(task):
         subprocess.Popen(command, stdout=file, start_new_session=task.key.startswith("session"))
         path.with_suffix(".started").touch()
         re.match("(a+)+b", "a" * 100)
+
+
+def return_scratch_file(task):
+    path = Path(os.fsdecode(task.body), f"scratch-{os.getpid()}")
+    path.write_text(task.key)
+    return wayline.Completion(path)
+
+
+def return_descriptor_path(task):
+    descriptor, name = tempfile.mkstemp()
+    Path(name).unlink()
+    os.write(descriptor, b"from the child")
+    return wayline.Completion(Path(f"/dev/fd/{descriptor}"))
+
+
+def interrupt_download(task):
+    """The test sends SIGALRM while the server delays its reply, which the file then releases."""
+    directory = Path(os.fsdecode(task.body))
+    signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+    (directory / "id").write_text(str(os.getpid()))
+    with contextlib.suppress(ZeroDivisionError):
+        task.download_state(directory / "download")
+    (directory / "download").write_text("the handler's own")
+    replies = [task.check_valid(), task.is_valid, (directory / "download").read_text()]
+    return wayline.Completion(repr(replies).encode())
+
+
+def return_views(task):
+    attributes = types.MappingProxyType({"name": "value"})
+    return wayline.FollowUp("next", memoryview(b"view"), attributes=attributes)
+
+
+def use_task_block(task):
+    with task:
+        if task.body:
+            raise wayline.PermanentError("from the block")
+    return {"ignored": wayline.FollowUp("next", b"")}
+
+
+def raise_http_error(task):
+    raise urllib.error.HTTPError("http://example.invalid", 404, "Not Found", {}, None)
+
+
+def inject_span(carrier):
+    carrier.update(CURRENT_SPAN.get({}))
+
+
+def complete_in_span(task):
+    CURRENT_SPAN.set({"traceparent": "the handler's span"})
+    follow_ups = [wayline.FollowUp("next", b"")]
+    return task.complete(follow_ups=follow_ups) if task.body else follow_ups
+
+
+def check_fork_pool(task):
+    pool = multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1)
+    results = [pool.apply(can_be_terminated) for _ in range(2)]
+    pool.close()
+    pool.join()
+    return wayline.Completion(b"%r" % all(results))
+
+
+def can_be_terminated():
+    is_blocked = signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, [])
+    return signal.getsignal(signal.SIGTERM) == signal.SIG_DFL and not is_blocked
+
+
+def leave_orphan(task):
+    """The orphan has the lock, and either no marker or a session of its own."""
+    mode, _, name = os.fsdecode(task.body).partition(" ")
+    with Path(name).open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        command = shlex.join([sys.executable, "-c", WAIT_FOR_DELETION, name])
+        if mode == "session":
+            subprocess.run(f"{command} &", shell=True, env={}, stdout=file, start_new_session=True)
+        else:
+            subprocess.run(
+                f"env -i /bin/sh -c {shlex.quote(command + ' &')}", shell=True, stdout=file
+            )
+    raise ValueError("the step has failed")
+
+
+class SlowImport:
+    """Unpickling it stands for an import, which lasts until the file `finish` exists."""
+
+    def __init__(self, directory):
+        self.directory = directory
+
+    def __setstate__(self, state):
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)  # As before the child's own code runs.
+        (state["directory"] / f"{os.getpid()}.started").touch()
+        while not (state["directory"] / "finish").exists():
+            time.sleep(0.02)
+
+    def __call__(self, task):
+        return wayline.Completion(b"done")

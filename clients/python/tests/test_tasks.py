@@ -2,6 +2,7 @@ import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import dataclasses
 import functools
 import hashlib
 import io
@@ -13,6 +14,7 @@ import subprocess
 import sys
 import threading
 import time
+import types
 import weakref
 from concurrent.futures import Future
 
@@ -262,9 +264,36 @@ def test_mapping_without_running_work_completes_the_task(fake, queue, create_res
     assert len(fake.requests["complete"]) == 1
 
 
+@dataclasses.dataclass(slots=True)
+class ImportResult:
+    follow_ups: object
+
+
+class LazyReport:
+    """Refers to the task and to an iterator, and fails if any of its code runs."""
+
+    def __init__(self, task):
+        self.task, self.lines, self.owner = task, iter("ab"), self
+
+    def __getattr__(self, name):
+        raise AssertionError(f"the worker read {name}")
+
+
+def test_object_without_follow_ups_completes_the_task(fake, queue):
+    stop = threading.Event()
+    queue.run_worker(lambda task: stop.set() or ImportResult(LazyReport(task)), stop=stop)
+    assert len(fake.requests["complete"]) == 1
+
+
 @pytest.mark.parametrize(
     "result",
     [
+        ImportResult(FOLLOW_UPS),
+        ImportResult(each for each in FOLLOW_UPS),
+        types.SimpleNamespace(parts=[ImportResult(wayline.Completion())]),
+        types.MappingProxyType({"next": FOLLOW_UPS}),
+        collections.UserDict(next=FOLLOW_UPS),
+        {"next": FOLLOW_UPS[0]}.items(),
         {"follow_ups": FOLLOW_UPS},
         {"follow_ups": iter(FOLLOW_UPS)},
         [*FOLLOW_UPS, None],

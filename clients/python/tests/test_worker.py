@@ -1,8 +1,6 @@
 """Retry policies, several queues in one worker, and handlers in child processes."""
 
 import collections
-import contextlib
-import fcntl
 import os
 import secrets
 import signal
@@ -10,14 +8,13 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import process_handlers
 import pytest
 from dev_cluster import create_environment
 from fake_cluster import Reply
-from support import REPOSITORY, wait_until
+from support import REPOSITORY, is_lock_free, start_worker, wait_until
 
 import wayline
 from wayline import RetryPolicy
@@ -36,28 +33,9 @@ def create_queue(client):
     return lambda: client.get_queue(secrets.token_hex())
 
 
-@contextlib.contextmanager
-def start_worker(worker):
-    stop = threading.Event()
-    with ThreadPoolExecutor() as executor:
-        result = executor.submit(worker.run, stop)
-        try:
-            yield
-        finally:
-            stop.set()
-            result.result()
-
-
 def wait_for_dead_letter(queue):
     wait_until(lambda: queue.list_messages("dead"), timeout=TIMEOUT)
     return queue.list_messages("dead")[0]
-
-
-def is_lock_free(path):
-    with path.open() as file, contextlib.suppress(BlockingIOError):
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        return True
-    return False
 
 
 def test_policy_sets_the_delays_and_the_last_attempt():

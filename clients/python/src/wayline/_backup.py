@@ -324,7 +324,7 @@ def run_backup() -> None:
         time.sleep(_POLL_INTERVAL)
     for slot in _list_slots(memory):  # The worker has ended, and its keys will be free.
         if marker := slot.read_marker():
-            kill_tree(None, marker)
+            kill_tree(None, marker, session_id=slot.read_process())
     if any(map(_is_kill_due, _list_slots(memory))):
         with ThreadPoolExecutor() as executor:
             executor.map(functools.partial(_return_task, caller), _list_slots(memory))
@@ -396,7 +396,7 @@ def _kill_expiring_handlers(memory: mmap.mmap) -> None:
         if (process_id := slot.read_process()) and (renewal := slot.read_renewal()):
             expires_at = max(renewal["expires_at"], slot.read_expiry(Request(**renewal["request"])))
             if read_clock() >= expires_at - min(_KILL_MARGIN, renewal["ttl"] / 3):
-                kill_tree(process_id)
+                kill_tree(process_id, slot.read_marker(), session_id=process_id)
 
 
 def _kill_worker(worker_id: int) -> None:

@@ -1,20 +1,24 @@
-"""Tells a blocking call that the coroutine which awaited it was cancelled."""
+"""Tells a blocking call that the coroutine or child process which waited for it has left."""
 
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
 
 class Cancellation:
-    def __init__(self) -> None:
-        self.is_cancelled = False
+    def __init__(self, is_requested: Callable[[], bool] = lambda: False) -> None:
+        self._is_requested = is_requested
         self._lock = threading.Lock()
+
+    @property
+    def is_cancelled(self) -> bool:
+        return self._is_requested()
 
     def cancel(self) -> None:
         """Once this returns, no block of `exclude_cancellation` runs for the call."""
         with self._lock:
-            self.is_cancelled = True
+            self._is_requested = lambda: True
 
 
 current_cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", default=None)

@@ -4,58 +4,31 @@ The task stays in the worker's process, which renews it and performs the child's
 """
 
 import contextlib
-import fcntl
 import inspect
 import multiprocessing
-import os
 import pickle
 import signal
 import threading
-import time
 from collections.abc import Callable, Iterator
-from multiprocessing.connection import Connection
-from pathlib import Path
-from typing import Any, NamedTuple, cast
+from typing import Any
 
+from ._cancellation import Cancellation, current_cancellation
 from ._clock import read_clock
-from ._error_text import format_error
-from ._errors import LeaseLostError
-from ._handler_results import check_finished, create_completion
 from ._handler_work import adopt_process, record_work
-from ._models import Completion
+from ._process_child import serve_jobs
 from ._process_marker import MarkedJob
-from ._protocol import compute_wait_deadline
+from ._process_protocol import Failure, Job, Result, TaskCall, create_failure
 from ._task import Task
 
 _EXIT_TIMEOUT = 5.0
-_POLL_INTERVAL = 1.0
+# After this, a child's imports count toward the `task_timeout`.
+_START_TIMEOUT = 300.0
+_POLL_INTERVAL = 0.25
+_STOP_EXIT_CODES = (-signal.SIGTERM, -signal.SIGINT)
 
 
 class HandlerProcessError(RuntimeError):
     """The handler's process has ended during the call."""
-
-
-class RemoteTracebackError(Exception):
-    """The text of an exception in the handler's process."""
-
-
-class _TaskCall(NamedTuple):
-    name: str
-    args: tuple[object, ...]
-    kwargs: dict[str, object]
-
-
-class _Failure(NamedTuple):
-    error: BaseException
-    text: str
-
-
-class _ErrorCopy(NamedTuple):
-    error_type: type
-    message: str
-
-    def __reduce__(self) -> tuple[object, ...]:
-        return _copy_error, (self.error_type, self.message)
 
 
 class HandlerProcesses:
@@ -65,17 +38,41 @@ class HandlerProcesses:
         self._idle_children: list[_Child] = []
         self._children_by_thread: dict[int, _Child] = {}
 
-    def call_handler(self, handler: Callable[[Task], object], task: Task) -> Completion:
-        child = self._children_by_thread[threading.get_ident()] = self._take_child()
-        return child.call_handler(handler, task)
+    @contextlib.contextmanager
+    def reserve_process(
+        self, handler: Callable[[Task], object], task: Task, is_active: Callable[[], bool]
+    ) -> Iterator[None]:
+        """Surrounds `call_handler` and the completion, which reads a file that the child's next
+        call could overwrite. Waits for the child's imports first.
+        """
+        deadline, thread_id = read_clock() + _START_TIMEOUT, threading.get_ident()
 
-    def end_call(self) -> None:
-        """Follows each call on its thread, once its timer can no longer signal the process."""
-        if child := self._children_by_thread.pop(threading.get_ident(), None):
-            if child.has_succeeded:
-                self._idle_children.append(child)
-            else:
-                child.close()
+        def may_wait() -> bool:
+            return is_active() and read_clock() < deadline and not task._is_interrupted()
+
+        try:
+            with contextlib.suppress(Exception):  # `call_handler` raises it again.
+                while True:
+                    child = self._children_by_thread[thread_id] = self._take_child()
+                    child.load_handler(handler, may_wait)
+                    # During its imports, a child also gets the signal that stops a worker.
+                    if child.process.exitcode not in _STOP_EXIT_CODES or not may_wait():
+                        break
+                    self._children_by_thread.pop(thread_id).close()
+            yield
+        finally:
+            if used_child := self._children_by_thread.pop(thread_id, None):
+                # After a loss, the task's timer may still be about to kill it.
+                if used_child.is_reusable and not task._is_interrupted():
+                    self._idle_children.append(used_child)
+                else:
+                    used_child.close()
+
+    def call_handler(self, handler: Callable[[Task], object], task: Task) -> object:
+        thread_id = threading.get_ident()
+        if thread_id not in self._children_by_thread:
+            self._children_by_thread[thread_id] = self._take_child()
+        return self._children_by_thread[thread_id].call_handler(handler, task)
 
     def close(self) -> None:
         for child in self._idle_children:
@@ -91,27 +88,54 @@ class HandlerProcesses:
 
 class _Child:
     def __init__(self) -> None:
-        self.has_succeeded = False
+        self.is_reusable = False
+        self._is_loading = False
+        self._loaded_handler_ids: set[int] = set()
+        self._cancelled_call_number = -1
         # A fork would inherit the locks of the worker's other threads.
         context = multiprocessing.get_context("spawn")
         self._connection, child_connection = context.Pipe()
+        self._cancellations, child_cancellations = context.Pipe(duplex=False)
         child_lifeline, self._lifeline = context.Pipe(duplex=False)
         self.process = context.Process(
-            target=_serve_calls, args=(child_connection, child_lifeline), name="wayline-handler"
+            target=serve_jobs,
+            args=(child_connection, child_cancellations, child_lifeline),
+            name="wayline-handler",
         )
-        with child_connection, child_lifeline, record_work(None):
+        with child_connection, child_cancellations, child_lifeline, record_work(None):
             self.process.start()
 
-    def call_handler(self, handler: Callable[[Task], object], task: Task) -> Completion:
-        self.has_succeeded = False
+    def load_handler(self, handler: object, may_wait: Callable[[], bool]) -> None:
+        if id(handler) in self._loaded_handler_ids:
+            return
+        job = Job(pickle.dumps(handler))
+        self.is_reusable, self._is_loading = False, True
+        try:
+            self._connection.send(job)
+            while not self._connection.poll(_POLL_INTERVAL):
+                if not (may_wait() and self.process.is_alive()):
+                    return
+            self._connection.recv()
+        except (EOFError, ConnectionError):
+            self.process.join(_EXIT_TIMEOUT)
+        else:
+            self.is_reusable, self._is_loading = True, False
+            self._loaded_handler_ids.add(id(handler))
+
+    def call_handler(self, handler: Callable[[Task], object], task: Task) -> object:
+        self.is_reusable = False
         marker = adopt_process(self.process)
         fields = {name: value for name, value in vars(task).items() if not name.startswith("_")}
+        job = Job(pickle.dumps(MarkedJob(marker, handler)), fields, _pickle_injector(task))
         if backup_slot := task._renewer._backup:
             backup_slot.publish_process(self.process.pid)
         try:
-            self._connection.send((pickle.dumps(MarkedJob(marker, handler)), fields))
-            while isinstance(message := self._receive_message(), _TaskCall):
-                self._connection.send(_perform_call(task, message))
+            if self._is_loading:
+                self._receive_message()
+                self._is_loading = False
+            self._connection.send(job)
+            while isinstance(message := self._receive_message(), TaskCall):
+                self._connection.send(self._perform_call(task, message))
         except (EOFError, ConnectionError):
             self.process.join(_EXIT_TIMEOUT)
             raise HandlerProcessError(
@@ -120,25 +144,54 @@ class _Child:
         finally:
             if backup_slot:
                 backup_slot.publish_process(None)
-        if isinstance(message, _Failure):
-            raise message.error from RemoteTracebackError(message.text)
-        self.has_succeeded = True
-        return message
+        if isinstance(message, Failure):
+            raise message.create_error(task._retry.permanent_errors)
+        assert isinstance(message, Result)
+        self.is_reusable = True
+        task._trace_context = message.trace_context
+        return message.completion
 
     def close(self) -> None:
         self._connection.close()
-        self.process.join(_EXIT_TIMEOUT)  # It runs its exit handlers.
+        if not self._is_loading:
+            self.process.join(_EXIT_TIMEOUT)  # It runs its exit handlers.
         self._lifeline.close()
         self.process.kill()
         self.process.join()
+        self._cancellations.close()
 
-    def _receive_message(self) -> "_TaskCall | _Failure | Completion":
+    def _receive_message(self) -> Any:
         # A fork of the child can keep the connection open after the child's end.
         while not self._connection.poll(_POLL_INTERVAL):
             if not self.process.is_alive() and not self._connection.poll():
                 raise EOFError
-        message: _TaskCall | _Failure | Completion = self._connection.recv()
-        return message
+        return self._connection.recv()
+
+    def _perform_call(self, task: Task, call: TaskCall) -> object:
+        token = current_cancellation.set(Cancellation(lambda: self._is_cancelled(call)))
+        try:
+            self._is_cancelled(call)  # This keeps the pipe from filling.
+            task._trace_context = call.trace_context
+            args = [
+                each.create_error(task._retry.permanent_errors)
+                if isinstance(each, Failure)
+                else each
+                for each in call.args
+            ]
+            value = getattr(task, call.name)
+            return value(*args, **call.kwargs) if inspect.ismethod(value) else value
+        except Exception as error:
+            return create_failure(error)
+        finally:
+            current_cancellation.reset(token)
+
+    def _is_cancelled(self, call: TaskCall) -> bool:
+        try:
+            while self._cancellations.poll():
+                self._cancelled_call_number = self._cancellations.recv()
+        except EOFError:  # The child has ended.
+            return True
+        return self._cancelled_call_number == call.number
 
 
 def check_picklable(handler: Callable[[Task], object]) -> None:
@@ -151,124 +204,8 @@ def check_picklable(handler: Callable[[Task], object]) -> None:
         ) from error
 
 
-def _perform_call(task: Task, call: _TaskCall) -> object:
-    try:
-        value = getattr(task, call.name)
-        return value(*call.args, **call.kwargs) if inspect.ismethod(value) else value
-    except Exception as error:
-        return _create_failure(error)
-
-
-def _create_failure(error: BaseException) -> _Failure:
-    """Keeps the type of an exception that pickle cannot copy, as one with its own constructor."""
-    text = format_error(error)
-    for candidate in [error, *(_ErrorCopy(base, str(error)) for base in type(error).mro())]:
-        with contextlib.suppress(Exception):
-            if str(pickle.loads(pickle.dumps(candidate))) == str(error):
-                return _Failure(cast(BaseException, candidate), text)
-    raise error
-
-
-def _copy_error(error_type: type[BaseException], message: str) -> BaseException:
-    return error_type.__new__(error_type, message)
-
-
-class _RemoteTask:
-    """Has the public members of `Task`."""
-
-    def __init__(self, connection: Connection, fields: dict[str, object]) -> None:
-        vars(self).update(fields)
-        self._connection: Connection | None = connection
-        self._lock = threading.Lock()
-        self._process_id = os.getpid()
-
-    def add_loss_callback(self, callback: Callable[[], object]) -> None:
-        raise TypeError('with isolation="process", a loss kills the process, so no callback runs')
-
-    def wait_for_loss(self, timeout: float | None = None) -> bool:
-        """Polls, because a call that waits would keep the connection from the other threads."""
-        deadline = compute_wait_deadline(timeout)
-        with contextlib.suppress(LeaseLostError):  # The handler has returned.
-            while not self._call_task("wait_for_loss", 0):
-                if (remaining := deadline - read_clock()) <= 0:
-                    return False
-                time.sleep(min(remaining, _POLL_INTERVAL))
-            return True
-        return False
-
-    def __getattr__(self, name: str) -> Any:
-        if name.startswith("_") or not hasattr(Task, name):
-            raise AttributeError(f"a task has no attribute {name!r}")
-        if isinstance(getattr(Task, name), property):
-            return self._call_task(name)
-        return lambda *args, **kwargs: self._call_task(name, *args, **kwargs)
-
-    def _call_task(self, name: str, /, *args: object, **kwargs: object) -> object:
-        is_download = name.startswith("download_")
-        call = _TaskCall(
-            name,
-            tuple(_make_portable(value, is_download) for value in args),
-            {key: _make_portable(value, is_download) for key, value in kwargs.items()},
-        )
-        if os.getpid() != self._process_id:  # It shares the connection.
-            raise LeaseLostError("the task belongs to the parent of this fork", "FENCED")
-        with self._lock:
-            if not self._connection:
-                raise LeaseLostError("the task's handler has returned", "FENCED")
-            self._connection.send(call)
-            result = self._connection.recv()
-        if isinstance(result, _Failure):
-            raise result.error
-        return result
-
-    def _end_calls(self) -> None:
-        with self._lock:
-            self._connection = None
-
-
-def _make_portable(value: Any, is_path: bool = False) -> Any:
-    """The worker's process can have another directory, and an iterator cannot be pickled."""
-    if is_path or isinstance(value, os.PathLike):
-        return Path(value).absolute()
-    if isinstance(value, memoryview):
-        return bytes(value)
-    return list(value) if isinstance(value, Iterator) else value
-
-
-def _serve_calls(connection: Connection, lifeline: Connection) -> None:
-    _exit_with_parent(lifeline)
-    # A service manager signals every process, and the worker then lets its handlers finish.
-    # Unlike SIG_IGN, a function is not inherited by subprocesses.
-    signal.signal(signal.SIGTERM, lambda *_: None)
-    with contextlib.suppress(EOFError):
-        while True:
-            job, fields = connection.recv()
-            task = _RemoteTask(connection, fields)
-            result: Completion | _Failure
-            try:
-                handler = pickle.loads(job)
-                value = handler(task)
-                if os.getpid() != task._process_id:
-                    return
-                check_finished(value)
-                completion = create_completion(value)
-                state = _make_portable(completion.state)
-                result = Completion(state, follow_ups=list(completion.follow_ups))
-            except BaseException as error:
-                if os.getpid() != task._process_id:
-                    raise
-                result = _create_failure(error)
-            task._end_calls()
-            connection.send(result)
-
-
-def _exit_with_parent(lifeline: Connection) -> None:
-    """Has the kernel kill this process and its subprocesses when the pipe's writer closes it."""
-    os.setsid()  # Ctrl-C is for the worker, which lets its handlers finish.
-    signal.signal(signal.SIGIO, lambda *_: os.killpg(0, signal.SIGKILL))
-    if hasattr(fcntl, "F_SETSIG"):  # Unlike that handler, it does not need the GIL.
-        fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(lifeline, fcntl.F_SETOWN, -os.getpid())
-    fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
-    if lifeline.poll():
-        os.killpg(0, signal.SIGKILL)
+def _pickle_injector(task: Task) -> bytes | None:
+    """Returns None if there is none, or only the worker's process can call it."""
+    with contextlib.suppress(Exception):
+        return pickle.dumps(injector) if (injector := task._caller.trace_injector) else None
+    return None

@@ -1,9 +1,13 @@
 """What a handler's return value means."""
 
 import asyncio
+import dataclasses
 import functools
+import gc
 import inspect
 import io
+import itertools
+import logging
 import reprlib
 import subprocess
 import threading
@@ -12,7 +16,18 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from concurrent.futures import Future
 from multiprocessing.pool import AsyncResult
 from multiprocessing.process import BaseProcess
+from types import (
+    BuiltinFunctionType,
+    CoroutineType,
+    FrameType,
+    FunctionType,
+    GeneratorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 
+from ._lease import LeaseHandle
 from ._models import Completion, FollowUp
 
 _REPORT_TYPES: tuple[type[Iterable[object]], ...] = (
@@ -23,6 +38,21 @@ _REPORT_TYPES: tuple[type[Iterable[object]], ...] = (
     UserList,
     type({}.keys()),
     type({}.values()),
+)
+# These hold code or a shared service, and through them most of the program's objects.
+_OPAQUE_TYPES = (
+    type,
+    ModuleType,
+    FunctionType,
+    BuiltinFunctionType,
+    MethodType,
+    FrameType,
+    GeneratorType,
+    CoroutineType,
+    logging.Logger,
+    threading.Thread,
+    asyncio.AbstractEventLoop,
+    LeaseHandle,
 )
 
 
@@ -65,13 +95,42 @@ def create_completion(result: object) -> Completion:
     follow_ups = [member for member in members if isinstance(member, FollowUp)]
     if len(follow_ups) == len(members):
         return Completion(follow_ups=follow_ups)
-    for value, _ in _iterate_leaves(result):
-        if isinstance(value, Completion | FollowUp | Iterator) and not isinstance(value, io.IOBase):
-            raise TypeError(
-                f"handler returned {reprlib.repr(result)}, whose {type(value).__name__} would be"
-                " dropped; return a Completion, a FollowUp or a list of only FollowUp"
-            )
+    leaves = [value for value, _ in _iterate_leaves(result)]
+    iterators = (
+        value
+        for value in leaves
+        if isinstance(value, Iterator) and not isinstance(value, io.IOBase)
+    )
+    for value in itertools.chain(iterators, _iterate_nested_results(leaves)):
+        raise TypeError(
+            f"handler returned {reprlib.repr(result)}, whose {type(value).__name__} would be"
+            " dropped; return a Completion, a FollowUp or a list of only FollowUp"
+        )
     return Completion()
+
+
+def _iterate_nested_results(values: list[object]) -> Iterator[object]:
+    """Yields the follow-ups and completions in objects of any class, and a record's generators.
+
+    The collector's view of an object runs none of its code, which could do I/O.
+    """
+    remaining = values.copy()
+    visited: dict[int, object] = {}
+    while remaining:
+        value = remaining.pop()
+        if issubclass(value_type := type(value), Completion | FollowUp):
+            yield value
+        elif not issubclass(value_type, _OPAQUE_TYPES) and id(value) not in visited:
+            if members := gc.get_referents(value):
+                visited[id(value)] = value
+                remaining += members
+            if value_type is SimpleNamespace or dataclasses.is_dataclass(value_type):
+                fields = [*members, *getattr(value, "__dict__", {}).values()]
+                yield from filter(_is_unstarted_generator, fields)
+
+
+def _is_unstarted_generator(value: object) -> bool:
+    return type(value) is GeneratorType and inspect.getgeneratorstate(value) == inspect.GEN_CREATED
 
 
 def _iterate_leaves(result: object) -> Iterator[tuple[object, bool]]:

@@ -25,6 +25,7 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 from ._code_origin import get_package, is_application_function, is_called_by_application
+from ._fork_signals import finish_fork, prepare_fork
 from ._interrupters import is_gevent_active
 from ._pool_jobs import OWNER_ATTRIBUTE, PoolJob, is_worker_alive, record_pool_use
 from ._process_marker import VARIABLE, MarkedJob, mark_fork, read_environment, read_process_file
@@ -32,6 +33,7 @@ from ._processes import ProcessTree, ThreadChildren
 
 _THREAD_ATTRIBUTE = "_wayline_work"
 _MARKER_ATTRIBUTE = "_wayline_marker"
+_POOL_THREAD_ATTRIBUTE = "_wayline_is_pool_thread"
 _POPEN_ENV_INDEX = 10
 _POOL_METHOD_NAMES = (
     "apply_async",
@@ -132,7 +134,9 @@ class HandlerWork:
             and b"from multiprocessing." not in read_process_file(child_id, "cmdline")
         ]
         if root_ids or self.processes or self.has_marked_process:  # A scan takes milliseconds.
-            self.processes.update_members(root_ids, self.call_id)
+            # A handler's process leads a session, which its orphans keep.
+            session_id = self.handler_process.pid if self.handler_process else None
+            self.processes.update_members(root_ids, self.call_id, session_id)
         # A terminated pool leaves its jobs' subprocesses without a parent.
         if {getattr(pool, OWNER_ATTRIBUTE) for pool in self.created_pools} == {self.call_id}:
             self.processes.update_members([], self.get_pool_marker())
@@ -186,6 +190,17 @@ def adopt_process(process: BaseProcess) -> str:
     return work.call_id
 
 
+def mark_explicit_environments() -> None:
+    """For a handler's process, whose other subprocesses inherit the marker."""
+
+    def create_popen(original: Callable[..., None], /, *args: Any, **kwargs: Any) -> None:
+        if kwargs.get("env") is not None and (marker := os.environ.get(VARIABLE)):
+            kwargs["env"] = {**kwargs["env"], VARIABLE: marker}
+        original(*args, **kwargs)
+
+    _wrap_method(subprocess.Popen, "__init__", create_popen)
+
+
 @contextlib.contextmanager
 def _start_pool_workers(work: HandlerWork | None) -> Iterator[None]:
     """An idle worker is no work, and can serve other handlers later."""
@@ -200,9 +215,12 @@ def _start_pool_workers(work: HandlerWork | None) -> Iterator[None]:
 def _record_fork() -> None:
     if work := _get_current_work():
         work.record_marked_process()
+    is_pool_thread = hasattr(threading.current_thread(), _POOL_THREAD_ATTRIBUTE)
+    prepare_fork(is_handler_fork=bool(work or _pool_marker.get() or is_pool_thread))
 
 
 def _mark_forked_child() -> None:
+    finish_fork(is_child=True)
     if marker := _pool_marker.get():  # An idle worker is no work, so only its children are marked.
         os.environ[VARIABLE] = marker
     else:
@@ -281,6 +299,8 @@ def _run_shell_command(original: Callable[..., int], command: Any) -> int:
 
 def _start_thread(original: Callable[..., None], thread: threading.Thread) -> None:
     if not (work := _get_current_work()):
+        if _pool_marker.get():  # It forks the replacements of the pool's workers.
+            setattr(thread, _POOL_THREAD_ATTRIBUTE, True)
         return original(thread)
     is_application_thread = is_called_by_application(
         work.handler_package
@@ -463,4 +483,8 @@ def _wrap_method(owner: object, name: str, wrapper: Callable[..., object]) -> No
 
 
 # At the import, because a pool's process marks its forks too, but calls no handler.
-os.register_at_fork(before=_record_fork, after_in_child=_mark_forked_child)
+os.register_at_fork(
+    before=_record_fork,
+    after_in_parent=lambda: finish_fork(is_child=False),
+    after_in_child=_mark_forked_child,
+)

@@ -67,7 +67,7 @@ class Worker:
                     dataclasses.replace(
                         each,
                         handler=functools.partial(processes.call_handler, each.handler),
-                        end_call=processes.end_call,
+                        reserve_process=functools.partial(processes.reserve_process, each.handler),
                     )
                     for each in registrations
                 ]

@@ -22,6 +22,7 @@ _READ_BYTES = 4096
 
 class _Process(NamedTuple):
     parent_id: int
+    session_id: int  # 0 if the system does not list it.
     started_at: bytes  # It tells a process from a later one with its ID.
 
 
@@ -55,15 +56,20 @@ def _list_processes() -> dict[int, _Process]:
     """Omits zombies, which do no work."""
     if sys.platform == "linux":
         rows = [
-            [path.name.encode(), fields[0], fields[1], fields[19]]
+            [path.name.encode(), fields[0], fields[1], fields[19], fields[3]]
             for path in Path("/proc").iterdir()
             if path.name.isdigit()
             and (fields := read_process_file(int(path.name), "stat").rpartition(b")")[2].split())
         ]
     else:
         command = ["ps", "-A", "-opid=", "-ostate=", "-oppid=", "-olstart="]
-        rows = [line.split(maxsplit=3) for line in subprocess.check_output(command).splitlines()]
-    return {int(row[0]): _Process(int(row[2]), row[3]) for row in rows if row[1][:1] not in b"ZX"}
+        lines = subprocess.check_output(command).splitlines()
+        rows = [[*line.split(maxsplit=3), b"0"] for line in lines]
+    return {
+        int(row[0]): _Process(int(row[2]), int(row[4]), row[3])
+        for row in rows
+        if row[1][:1] not in b"ZX"
+    }
 
 
 class ProcessTree:
@@ -75,9 +81,11 @@ class ProcessTree:
     def __bool__(self) -> bool:
         return bool(self._members)
 
-    def update_members(self, root_ids: Iterable[int], marker: str | None = None) -> None:
-        """Drops ended members. Adds `root_ids`, the processes that have `marker`, and all
-        descendants, except this process and backup processes.
+    def update_members(
+        self, root_ids: Iterable[int], marker: str | None = None, session_id: int | None = None
+    ) -> None:
+        """Drops ended members. Adds `root_ids`, the processes that have `marker` or `session_id`,
+        and all descendants, except this process and backup processes.
         """
         processes = _list_processes()
         child_ids = defaultdict(list)
@@ -85,8 +93,10 @@ class ProcessTree:
         for process_id, process in processes.items():
             child_ids[process.parent_id].append(process_id)
             member = self._members.get(process_id)
-            if (member and member.started_at == process.started_at) or (
-                marker and has_marker(process_id, marker)
+            if (
+                (member and member.started_at == process.started_at)
+                or process.session_id == session_id
+                or (marker and has_marker(process_id, marker))
             ):
                 remaining_ids.append(process_id)
         members = {}
@@ -116,12 +126,14 @@ class ProcessTree:
         return len(self._members) - len(members)
 
 
-def kill_tree(root_id: int | None, marker: str | None = None) -> None:
-    """Kills `root_id`, the processes that have `marker` and all their descendants, except this
-    process, and waits until they have ended.
+def kill_tree(
+    root_id: int | None, marker: str | None = None, session_id: int | None = None
+) -> None:
+    """Kills `root_id`, the processes that have `marker` or `session_id` and all their descendants,
+    except this process, and waits until they have ended.
     """
     tree = ProcessTree()
-    tree.update_members([root_id] if root_id else [], marker)
+    tree.update_members([root_id] if root_id else [], marker, session_id)
     while tree and tree.send_signal(signal.SIGKILL):
         time.sleep(_POLL_INTERVAL)
-        tree.update_members([], marker)
+        tree.update_members([], marker, session_id)

@@ -43,7 +43,7 @@ from ._request_ids import parse_partition_count
 from ._retry import DEFAULT_RETRY, RetryPolicy
 from ._task import Task
 from ._task_timer import DEFAULT_KILL_DELAY
-from ._tracing import add_trace_context
+from ._tracing import add_trace_context, capture_trace_context
 
 
 class Queue:
@@ -104,8 +104,8 @@ class Queue:
         fields: Json = {"messages": [encode_message(message) for message in messages]}
         if not fields["messages"]:
             return []
-        if request_id is None:
-            add_trace_context(fields["messages"], self._caller.trace_injector, {})
+        if request_id is None and (injector := self._caller.trace_injector):
+            add_trace_context(fields["messages"], capture_trace_context(injector))
         # The count routes the request, so it is part of the ID. `Caller` sets both for a new ID.
         fields["partition_count"] = parse_partition_count(request_id or "")
         request = Request("POST", f"{self._path}/enqueue", fields, request_id=request_id)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from ._backup import Backup, Slot
 from ._consumer import Consumer
+from ._fork_signals import record_sigterm_handler
 from ._handler_results import check_blocking
 from ._handler_slots import HandlerSlots, SharedSlotUser, SlotUser
 from ._processes import ThreadChildren
@@ -16,7 +17,7 @@ from ._renewer import logger
 from ._retry import RetryPolicy
 from ._task import Task
 from ._task_timer import HandlerLimits
-from ._worker import WorkerLoop
+from ._worker import ProcessReserver, WorkerLoop
 from ._worker_group import WorkerGroup
 
 
@@ -31,7 +32,7 @@ class Registration:
     visibility: float
     task_timeout: float | None
     retry: RetryPolicy
-    end_call: Callable[[], None] | None = None
+    reserve_process: ProcessReserver | None = None
 
     def __post_init__(self) -> None:
         check_blocking(self.handler)
@@ -62,6 +63,7 @@ class WorkerSettings:
 def run_handlers(
     registrations: Sequence[Registration], settings: WorkerSettings, is_stopping: Callable[[], bool]
 ) -> None:
+    record_sigterm_handler()
     group = WorkerGroup(is_stopping, settings.grace_period)
     slots = HandlerSlots(settings.concurrency, group.is_active)
 
@@ -82,7 +84,7 @@ def run_handlers(
                 name,
                 registration.create_consumer(group.is_active, backup_slot),
                 registration.handler,
-                registration.end_call,
+                registration.reserve_process,
                 registration.visibility,
                 limits,
                 registration.retry,

@@ -25,7 +25,7 @@ from ._protocol import (
 from ._refunds import create_refund
 from ._renewer import Renewer, logger
 from ._retry import DEFAULT_RETRY
-from ._tracing import add_trace_context
+from ._tracing import add_trace_context, capture_trace_context, select_follow_up_context
 
 # The backup process must be able to repeat a call that delivers a task, from a record of 8 KiB.
 _MAX_BYTES_WITH_NEXT = 6 << 10
@@ -64,6 +64,7 @@ class Task(LeaseHandle):
         self._is_taken_over = False  # The worker has ended the lease, to end the handler's work.
         self._was_stopped = False
         self._retry = DEFAULT_RETRY
+        self._trace_context: dict[str, str] | None = None  # From a handler's process.
         self._is_grace_period_over: Callable[[], bool] = lambda: False
         self._visibility = visibility
         name = f"key {message.key!r}" if message.key else f"message {message.message_id}"
@@ -171,7 +172,9 @@ class Task(LeaseHandle):
         # If this call fails, an empty completion at the block's end would drop its follow-ups.
         self._needs_completion = False
         follow_ups = [encode_message(follow_up) for follow_up in completion.follow_ups]
-        add_trace_context(follow_ups, self._caller.trace_injector, self.attributes)
+        if follow_ups and (injector := self._caller.trace_injector):
+            context = self._trace_context or capture_trace_context(injector)
+            add_trace_context(follow_ups, select_follow_up_context(context, self.attributes))
         fields: Json = {"receipt": self._receipt, "follow_ups": follow_ups}
         if self.key:
             if completion.state is not None:

@@ -12,17 +12,23 @@ _INHERITED_NAMES = (_PARENT, "tracestate", "baggage")
 _TRACE_PREFIX_LENGTH = 35
 
 
-def add_trace_context(
-    messages: list[Json], injector: TraceInjector | None, task_attributes: Mapping[str, str]
-) -> None:
-    """Gives the encoded `messages` the current span, unless their task has another trace."""
-    if not injector or not messages:
-        return
+def capture_trace_context(injector: TraceInjector) -> dict[str, str]:
     context: dict[str, str] = {}
     injector(context)
+    return context
+
+
+def select_follow_up_context(
+    context: dict[str, str], task_attributes: Mapping[str, str]
+) -> dict[str, str]:
+    """Returns `context`, unless the task has another trace."""
     parent = task_attributes.get(_PARENT)
     if parent and not context.get(_PARENT, "").startswith(parent[:_TRACE_PREFIX_LENGTH]):
-        context = {key: task_attributes[key] for key in _INHERITED_NAMES if key in task_attributes}
+        return {key: task_attributes[key] for key in _INHERITED_NAMES if key in task_attributes}
+    return context
+
+
+def add_trace_context(messages: list[Json], context: dict[str, str]) -> None:
     for message in messages if context else ():
         attributes = message.get("attributes", {})
         # A message keeps its own context, and gets none that would make a server refuse it.

@@ -1,5 +1,6 @@
 """One loop of a worker, and what a handler's exception means."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -27,13 +28,15 @@ from ._worker_group import WorkerGroup
 _POLL_DURATION = 5.0
 _STOP_POLL_INTERVAL = 0.1
 
+ProcessReserver = Callable[[Task, Callable[[], bool]], contextlib.AbstractContextManager[None]]
+
 
 @dataclass
 class WorkerLoop:
     queue_name: str
     consumer: Consumer
     handler: Callable[[Task], object]
-    end_call: Callable[[], None] | None
+    reserve_process: ProcessReserver | None
     visibility: float
     limits: HandlerLimits
     retry: RetryPolicy
@@ -135,14 +138,17 @@ class WorkerLoop:
 
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
-        with task:
+        with task, contextlib.ExitStack() as reservation:
             self._polled_task = None
             self.consumer.end_completion()
             task._retry = self.retry
             task._renewer.set_backup(self.backup_slot)
             is_claimed = self.backup_slot and not self.backup_slot.end_call()
+            has_slot = not is_claimed and self.slot_user.begin_task()
+            if has_slot and self.reserve_process and self.group.is_active():
+                reservation.enter_context(self.reserve_process(task, self.group.is_active))
             # After a stop, its handler could outlast the grace period.
-            if is_claimed or not self.slot_user.begin_task() or not self.group.is_active():
+            if not has_slot or not self.group.is_active() or task._is_interrupted():
                 task._refund_attempt(None)
                 return None
             try:
@@ -151,11 +157,7 @@ class WorkerLoop:
                 timer = TaskTimer(
                     task, self.handler, self.limits, is_over, self.backup_slot, self.children
                 )
-                try:
-                    result = timer.call_handler()
-                finally:
-                    if self.end_call:
-                        self.end_call()
+                result = timer.call_handler()
                 if not task._needs_completion or task._renewer.is_inherited():
                     return None
                 completion = create_completion(result)
@@ -163,6 +165,7 @@ class WorkerLoop:
                 task._refund_attempt(error.__cause__)
                 return None
             except BaseException as error:
+                reservation.close()  # The process must end before the key is free.
                 if _ends_worker(error):
                     task._refund_attempt(error)
                 else:
