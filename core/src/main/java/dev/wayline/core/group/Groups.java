@@ -151,7 +151,7 @@ public final class Groups implements StateMachine {
     } else if (command.hasCreateGroup() && machine == null && ended == null) {
       if (root.getStorage()
           .featureLevel()
-          .isActivationPending(root.getLoop().getMonotonicMillis())) {
+          .isActivationPending(FeatureLevel.RELEASE_0_5, root.getLoop().getMonotonicMillis())) {
         // The group would never be inherited, although every server has been upgraded.
         call.sendFailure(
             FailureCode.UNAVAILABLE, "must wait for the activation of feature level 4");

@@ -16,10 +16,12 @@ public final class FeatureLevel {
   public static final int RELEASE_0_4 = 3;
   public static final int RELEASE_0_5 = 4;
 
+  public static final int RELEASE_0_6 = 5;
+
   /** Every bucket has this level before a server uses it, so no code needs to check for it. */
   public static final int OLDEST = RELEASE_0_4;
 
-  public static final int LATEST = RELEASE_0_5;
+  public static final int LATEST = RELEASE_0_6;
 
   /** Five heartbeat intervals. */
   private static final long OLDER_PEER_TIMEOUT_MILLIS = 1000;
@@ -39,9 +41,9 @@ public final class FeatureLevel {
     return activeLevel.get() >= level;
   }
 
-  /** Returns whether no running peer is older than this server, whose level is not active yet. */
-  public boolean isActivationPending(long monotonicMillis) {
-    return !isActive(maxLevel) && monotonicMillis > olderPeerDeadlineMillis;
+  /** Returns whether {@code level} is not active yet, although no running peer is below it. */
+  public boolean isActivationPending(int level, long monotonicMillis) {
+    return level <= maxLevel && !isActive(level) && monotonicMillis > olderPeerDeadlineMillis;
   }
 
   /** Notes a heartbeat of a peer that supports up to {@code peerMaxLevel}. */

@@ -208,9 +208,10 @@ final class BucketInvariants implements Persistence {
       }
       setReferences(name, references);
       verifySpaceMap(name, rows);
-      if (version.getFeatureLevel() < FeatureLevel.RELEASE_0_5) {
-        Release04Schema.verifyFields(version);
-        rows.forEach(row -> Release04Schema.verifyFields(row.getEntry()));
+      if (version.getFeatureLevel() < FeatureLevel.LATEST) {
+        ReleaseSchema schema = ReleaseSchema.getForLevel(version.getFeatureLevel());
+        schema.verifyFields(version);
+        rows.forEach(row -> schema.verifyFields(row.getEntry()));
       }
       verify(
           featureLevelsByRoot.merge(name, version.getFeatureLevel(), Math::max)

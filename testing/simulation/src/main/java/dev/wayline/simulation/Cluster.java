@@ -109,8 +109,17 @@ final class Cluster {
 
   /** Gives the bucket and the servers, which must not have started, feature level 3. */
   void useRelease04() {
-    initializeBucket(format.toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_4).build());
-    addresses.forEach(address -> setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_4));
+    useFeatureLevel(FeatureLevel.RELEASE_0_4);
+  }
+
+  /** Gives the bucket and the servers, which must not have started, feature level 4. */
+  void useRelease05() {
+    useFeatureLevel(FeatureLevel.RELEASE_0_5);
+  }
+
+  private void useFeatureLevel(int level) {
+    initializeBucket(format.toBuilder().setFeatureLevel(level).build());
+    addresses.forEach(address -> setMaxFeatureLevel(address, level));
   }
 
   /** Makes every later process run this release. */

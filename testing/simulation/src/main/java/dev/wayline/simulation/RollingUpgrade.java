@@ -3,8 +3,8 @@ package dev.wayline.simulation;
 import dev.wayline.core.objectstore.FeatureLevel;
 
 /**
- * Starts a run at the feature level of release 0.4.0, and upgrades each server while the workload
- * and the faults continue. An old server is this release with a lower maximum level.
+ * Starts a run at the feature level of release 0.4.0 or 0.5.0, and upgrades each server while the
+ * workload and the faults continue. An old server is this release with a lower maximum level.
  */
 final class RollingUpgrade {
   private static final int SEED_INTERVAL = 4;
@@ -12,12 +12,25 @@ final class RollingUpgrade {
   private static final int ACTIVATION_MILLIS = 50_000;
 
   /** Outlasts a silent server's removal from the member list, and the activation after that. */
-  private static final int LONG_PAUSE_MILLIS = 190_000;
+  private static final int LONG_PAUSE_MILLIS = 210_000;
 
   private RollingUpgrade() {}
 
   static boolean isUpgradeSeed(long seed) {
-    return seed % SEED_INTERVAL == 3 && seed % RollbackRun.SEED_INTERVAL != 0;
+    return (startsFromRelease04(seed) || seed % (2 * SEED_INTERVAL) == 1)
+        && seed % RollbackRun.SEED_INTERVAL != 0;
+  }
+
+  static void useOldRelease(Cluster cluster, long seed) {
+    if (startsFromRelease04(seed)) {
+      cluster.useRelease04();
+    } else {
+      cluster.useRelease05();
+    }
+  }
+
+  private static boolean startsFromRelease04(long seed) {
+    return seed % SEED_INTERVAL == 3;
   }
 
   /** Returns the time after which the new level is active, unless faults delay it. */

@@ -78,7 +78,7 @@ final class Simulation {
               cluster.usePresentTime();
               cluster.setCommitLogMode(selectCommitLogMode(seed));
               if (isUpgrade) {
-                cluster.useRelease04();
+                RollingUpgrade.useOldRelease(cluster, seed);
               }
             });
     RuntimeException failure = null;

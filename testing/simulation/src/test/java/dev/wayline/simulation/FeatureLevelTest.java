@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rolling upgrade from feature level 3 to 4, and a server that is paused during a migration. */
 final class FeatureLevelTest {
@@ -82,17 +84,53 @@ final class FeatureLevelTest {
     assertThat(renewAndReadLevels()).containsExactly(4, 3, 3);
   }
 
+  /** The servers refresh the member list at different times, so each phase has another winner. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 4000", "1, 8000", "1, 12000", "2, 0", "2, 8000"})
+  void partitionBetweenTheReleasesKeepsTheLevel(int upgradedCount, int phaseMillis)
+      throws Exception {
+    cluster.getProcesses().subList(0, upgradedCount).forEach(this::upgradeServer);
+    scheduler.runForMillis(phaseMillis);
+    List<ServerProcess> processes = cluster.getProcesses();
+    for (ServerProcess upgraded : processes.subList(0, upgradedCount)) {
+      processes.subList(upgradedCount, 3).forEach(old -> blockLinks(upgraded, old));
+    }
+
+    scheduler.runForMillis(420_000);
+
+    assertThat(processes).allMatch(ServerProcess::isAlive);
+    assertThat(renewAndReadLevels()).containsExactly(3, 3, 3);
+  }
+
+  @Test
+  void upgradeOfAServerThatDroppedTheMajorityKeepsTheLevel() throws Exception {
+    cluster.killAllServers();
+    cluster.useRelease05();
+    cluster.startAllServers();
+    scheduler.runForMillis(60_000);
+    List<ServerProcess> majority = cluster.getProcesses().subList(1, 3);
+    ServerProcess isolated = cluster.getProcesses().getFirst();
+    majority.forEach(other -> blockLinks(isolated, other));
+    scheduler.runForMillis(20_000);
+    isolated.kill();
+    // A server of 0.5.0 stores this list when it has been cut off for two minutes.
+    Members listed = Members.parseFrom(readMessage(ObjectNames.MEMBERS));
+    storeMembers(listed.toBuilder().clearMembers().addMembers(listed.getMembers(0)).build());
+
+    cluster.setMaxFeatureLevel(isolated.getAddress(), FeatureLevel.RELEASE_0_6);
+    cluster.startServer(isolated.getAddress());
+    scheduler.runForMillis(100_000);
+
+    assertThat(majority).allMatch(ServerProcess::isAlive);
+    assertThat(renewAndReadLevels()).containsExactly(4, 4, 4);
+  }
+
   @Test
   void resetMemberListDoesNotLowerTheLevel() throws Exception {
     cluster.getProcesses().forEach(this::upgradeServer);
     cluster.killAllServers();
     // A server of 0.4.0 replaces a damaged list with this one.
-    Members reset = Members.newBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_4).build();
-    byte[] body = Envelope.encodeObject(Envelope.Kind.MEMBERS, reset).toByteArray();
-    cluster
-        .getStore()
-        .restoreObject(
-            new ObjectSummary(ObjectNames.MEMBERS, body.length, "0", 0), Body.of(body), 0);
+    storeMembers(Members.newBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_4).build());
     String address = cluster.getProcesses().getFirst().getAddress();
 
     cluster.setMaxFeatureLevel(address, FeatureLevel.RELEASE_0_4);
@@ -147,6 +185,14 @@ final class FeatureLevelTest {
     assertThat(responses).singleElement().matches(Response::hasFailure);
     cluster.restrictClientsTo(cluster.getProcesses().getLast().getAddress());
     renewKey();
+  }
+
+  private void storeMembers(Members members) {
+    byte[] body = Envelope.encodeObject(Envelope.Kind.MEMBERS, members).toByteArray();
+    cluster
+        .getStore()
+        .restoreObject(
+            new ObjectSummary(ObjectNames.MEMBERS, body.length, "0", 0), Body.of(body), 0);
   }
 
   private void blockLinks(ServerProcess first, ServerProcess second) {

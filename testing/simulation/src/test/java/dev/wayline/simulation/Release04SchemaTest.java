@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** {@link BucketInvariants} checks each commit against the {@link Release04Schema}. */
+/** {@link BucketInvariants} checks each commit against the {@link ReleaseSchema}. */
 final class Release04SchemaTest {
   @ParameterizedTest
   @EnumSource(Layout.class)

@@ -9,6 +9,7 @@ import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.node.BucketRecovery;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
@@ -69,9 +70,10 @@ final class UpgradeTest {
     isLegacyServerRunning = false;
 
     assertThat(scheduler.runUntil(this::isAnyServerReady, 60_000)).isTrue();
-    // The server that replaces the last old one raises both to 4.
-    assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT)).getFeatureLevel()).isIn(3, 4);
-    assertThat(readMembers().getFeatureLevel()).isIn(3, 4);
+    // The server that replaces the last old one raises both to the latest level.
+    assertThat(Format.parseFrom(readMessage(ObjectNames.FORMAT)).getFeatureLevel())
+        .isIn(3, FeatureLevel.LATEST);
+    assertThat(readMembers().getFeatureLevel()).isIn(3, FeatureLevel.LATEST);
   }
 
   @ParameterizedTest

@@ -14,34 +14,49 @@ import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
 import dev.wayline.core.port.ObjectStore.NotFound;
 import dev.wayline.core.port.ObjectStore.Precondition;
+import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.core.proto.Members;
 import dev.wayline.core.proto.Members.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this process in the bucket's member list, through which servers find each other. The list
  * also holds the agreed feature level. Registering and raising the level are both a CAS on it, so
  * the level never passes a listed process, and none registers below it.
+ *
+ * <p>A server that is only cut off from its peers is dropped like a dead one, but registers again.
+ * So the level rises only on a version that has stayed unchanged, and only with the quorum.
  */
 final class MemberRegistry {
   static final long REFRESH_MILLIS = 15_000;
   private static final int MAX_READ_COUNT = 5;
 
+  /** A running server that is missing from the list changes it within this time. */
+  private static final long REGISTRATION_MILLIS = REFRESH_MILLIS + 5000;
+
   private final Storage storage;
   private final Member self;
   private final Consumer<Member> onMember;
   private final Predicate<Member> isAbandoned;
+  private final BooleanSupplier hasQuorum;
   private final LevelListener onFeatureLevel;
   private final Consumer<String> onRefused;
 
   private boolean isRegistered;
   private int featureLevel;
   private Format1Members listFormat = Format1Members.NONE;
+  private @Nullable PendingUpgrade pendingUpgrade;
+
+  /** A CAS on {@code tag} that replaces the list with {@code members}, which has a higher level. */
+  private record PendingUpgrade(
+      Members members, String tag, long dueMillis, boolean haveOlderServersStopped) {}
 
   /** See {@link Membership.Listener#onFeatureLevelAgreed}. */
   interface LevelListener {
@@ -53,12 +68,14 @@ final class MemberRegistry {
       Member self,
       Consumer<Member> onMember,
       Predicate<Member> isAbandoned,
+      BooleanSupplier hasQuorum,
       LevelListener onFeatureLevel,
       Consumer<String> onRefused) {
     this.storage = storage;
     this.self = self;
     this.onMember = onMember;
     this.isAbandoned = isAbandoned;
+    this.hasQuorum = hasQuorum;
     this.onFeatureLevel = onFeatureLevel;
     this.onRefused = onRefused;
   }
@@ -70,6 +87,26 @@ final class MemberRegistry {
 
   void start() {
     refreshMembers(0);
+  }
+
+  /** Raises the level, if that is due. */
+  void countTick() {
+    PendingUpgrade upgrade = pendingUpgrade;
+    if (upgrade == null
+        || storage.loop().getMonotonicMillis() < upgrade.dueMillis
+        || !hasQuorum.getAsBoolean()) {
+      return;
+    }
+    pendingUpgrade = null;
+    // After a failure, the next refresh finds the result or plans another attempt.
+    writeMembers(
+        upgrade.members,
+        new IfMatch(upgrade.tag),
+        result -> {
+          if (result instanceof Written) {
+            raiseFeatureLevel(upgrade.members.getFeatureLevel(), upgrade.haveOlderServersStopped);
+          }
+        });
   }
 
   private void refreshMembers(int conflictCount) {
@@ -114,29 +151,53 @@ final class MemberRegistry {
     raiseFeatureLevel(listed.getFeatureLevel(), /* haveOlderServersStopped= */ false);
     Map<String, Member> members = new TreeMap<>();
     for (Member member : listed.getMembersList()) {
-      if (!isAbandoned.test(member)) {
+      if (!isAbandoned.test(member) || !hasQuorum.getAsBoolean()) {
         members.put(member.getAddress(), member);
         onMember.accept(member);
       }
     }
-    boolean isListed = self.equals(members.put(self.getAddress(), self));
-    isRegistered |= isListed;
-    // A list that lacks this server may have been damaged or deleted, and lack others too.
-    int commonLevel =
-        isListed || isLastUpgrade(listed)
-            ? members.values().stream().mapToInt(Member::getMaxFeatureLevel).min().orElseThrow()
-            : 0;
-    Members.Builder updated =
+    isRegistered |= self.equals(members.put(self.getAddress(), self));
+    Members.Builder builder =
         listed.toBuilder()
             .clearMembers()
             .addAllMembers(members.values())
-            .setFeatureLevel(Math.max(featureLevel, commonLevel));
-    listFormat.removeMarkers(updated);
-    if (updated.build().equals(listed)) {
+            .setFeatureLevel(featureLevel);
+    listFormat.removeMarkers(builder);
+    Members updated = builder.build();
+    if (updated.equals(listed) && precondition instanceof IfMatch(String tag)) {
+      planUpgrade(listed, tag, /* haveOlderServersStopped= */ false);
       scheduleRefresh();
-    } else {
-      long commitId = storage.loop().getRandom().nextLong();
-      writeMembers(listed, updated.setCommitId(commitId).build(), precondition, conflictCount);
+      return;
+    }
+    writeMembers(
+        updated,
+        precondition,
+        result -> {
+          if (result instanceof Written(String tag)) {
+            isRegistered = true;
+            deleteRemovedProcesses(listed, updated);
+            planUpgrade(updated, tag, isLastUpgrade(listed));
+            scheduleRefresh();
+          } else {
+            Backoff.scheduleRetry(
+                storage.loop(), conflictCount + 1, () -> refreshMembers(conflictCount + 1));
+          }
+        });
+  }
+
+  private void planUpgrade(Members listed, String tag, boolean haveOlderServersStopped) {
+    int commonLevel =
+        listed.getMembersList().stream().mapToInt(Member::getMaxFeatureLevel).min().orElseThrow();
+    if (commonLevel <= listed.getFeatureLevel()) {
+      pendingUpgrade = null;
+    } else if (pendingUpgrade == null || !pendingUpgrade.tag.equals(tag)) {
+      long delayMillis = haveOlderServersStopped ? 0 : REGISTRATION_MILLIS;
+      pendingUpgrade =
+          new PendingUpgrade(
+              listed.toBuilder().setFeatureLevel(commonLevel).build(),
+              tag,
+              storage.loop().getMonotonicMillis() + delayMillis,
+              haveOlderServersStopped);
     }
   }
 
@@ -150,25 +211,17 @@ final class MemberRegistry {
   }
 
   private void writeMembers(
-      Members previous, Members members, Precondition precondition, int conflictCount) {
-
+      Members members, Precondition precondition, Consumer<PutResult> onResult) {
+    long commitId = storage.loop().getRandom().nextLong();
     storage
         .store()
         .putObject(
             ObjectNames.MEMBERS,
-            listFormat.encodeMembers(members),
+            listFormat.encodeMembers(members.toBuilder().setCommitId(commitId).build()),
             precondition,
             Priority.URGENT,
             (result, _) -> {
-              if (result instanceof Written) {
-                isRegistered = true;
-                deleteRemovedProcesses(previous, members);
-                raiseFeatureLevel(members.getFeatureLevel(), isLastUpgrade(previous));
-                scheduleRefresh();
-              } else {
-                Backoff.scheduleRetry(
-                    storage.loop(), conflictCount + 1, () -> refreshMembers(conflictCount + 1));
-              }
+              onResult.accept(result);
               return true;
             });
   }

@@ -137,16 +137,18 @@ public final class Membership {
         new HeartbeatExchange(
             storage, self, shardMap.getFormat().getBucketId(), transport, probes, new ViewGossip());
     this.peers = heartbeats.getPeers();
+    this.clockRecorder = new ClockRecorder(storage);
+    this.quorum = new ServingQuorum(address, heartbeats::isPortClosed);
     this.registry =
         new MemberRegistry(
             storage,
             self,
             heartbeats::addMember,
             heartbeats::isAbandoned,
+            // Before the first read, the serving list is empty, and any server has its quorum.
+            () -> clockRecorder.isLoaded() && quorum.hasQuorum(),
             listener::onFeatureLevelAgreed,
             listener::onRefused);
-    this.clockRecorder = new ClockRecorder(storage);
-    this.quorum = new ServingQuorum(address, heartbeats::isPortClosed);
     this.clocksWriter =
         new ClocksWriter(storage, clockRecorder, quorum, heartbeats, this::updateQuorum);
     this.storeMonitor = new StoreMonitor(storage);
@@ -212,6 +214,9 @@ public final class Membership {
     updateQuorum();
     quorum.countTick(storeMonitor.getStatus());
     advancePhase();
+    if (phase == Phase.SERVING) {
+      registry.countTick();
+    }
     if (phase != Phase.REGISTERING && phase != Phase.DISCOVERING) {
       isolationDetector.countTick();
       // A fallback owner has closed its port, so holders cannot renew, and no lease may expire.
