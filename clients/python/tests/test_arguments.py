@@ -110,3 +110,9 @@ def test_credential_error_names_its_file_and_cause(tmp_path, monkeypatch, variab
     with pytest.raises((OSError, ValueError), match=cause) as failure:
         wayline.Client()
     assert str(path) in str(failure.value)
+
+
+def test_infinite_timeout_allows_an_enqueue(fake):
+    fake.set_replies("enqueue", {"message_ids": ["m1"]})
+    with wayline.Client(fake.endpoints, timeout=float("inf")) as client:
+        assert client.get_queue("jobs").enqueue(b"") == "m1"

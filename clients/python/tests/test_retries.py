@@ -3,6 +3,7 @@ import random
 import select
 import socket
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -418,3 +419,11 @@ def test_ack_leaves_a_frozen_server_early_once(
 
     assert send_ack(DISCONNECT) == pytest.approx(expected_timeout)
     assert send_ack() == 3
+
+
+def test_connection_is_reused_without_select_poll(fake, fake_client, monkeypatch):
+    monkeypatch.setattr(wayline._transport, "select", types.SimpleNamespace(select=select.select))
+    fake.set_replies("enqueue", {"message_ids": ["m1"]})
+    for _ in range(2):
+        fake_client.get_queue("jobs").enqueue(b"")
+    assert len({request.client_port for request in fake.requests["enqueue"]}) == 1

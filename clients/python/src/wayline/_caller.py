@@ -27,7 +27,7 @@ from ._locks import create_reentrant_lock
 from ._protocol import DEDUPLICATION_WINDOW, MAX_FRAME_BYTES, Json
 from ._request_ids import ClusterClock, PartitionCounts, generate_request_id
 from ._routing import MAX_ROUTED_WAIT, HintRouter
-from ._tracing import TraceInjector
+from ._tracing import KeptContexts, TraceInjector
 from ._transport import CHUNK_BYTES, FAILURE_COOLDOWN, AttemptError, Endpoint, Response
 
 # Only a resumable request is sent later than this after an attempt whose outcome is unknown.
@@ -153,6 +153,7 @@ class Caller:
     def __init__(self, endpoints: list[Endpoint], timeout: float, resume_timeout: float) -> None:
         self.resume_timeout = resume_timeout
         self.trace_injector: TraceInjector | None = None
+        self.kept_contexts = KeptContexts()
         self._endpoints = endpoints
         self._timeout = timeout
         self.is_closed = False
@@ -188,11 +189,12 @@ class Caller:
                 raise ValueError("the client is closed")
 
         windows = self._enqueue_windows
-        deadline = read_clock() + self._timeout
+        started_at = read_clock()
+        deadline = started_at + self._timeout
         slot = Slot(request.path, deadline)
         try:
             # With under a quarter of its timeout left, a call would often end as unknown.
-            if not windows.acquire_slot(slot, deadline - self._timeout / 4, check_abort):
+            if not windows.acquire_slot(slot, started_at + self._timeout * 3 / 4, check_abort):
                 message = f"POST {request.path} timed out behind other enqueues of this client"
                 error = UnavailableError(message, "OVERLOADED")
                 if request.request_id:  # The application may be repeating an unknown call.

@@ -28,6 +28,7 @@ MAX_MESSAGE_BYTES = 1 << 20
 MAX_MESSAGE_PAGE_SIZE = 1000
 MAX_NAME_BYTES = 256
 MAX_STATE_BYTES = 1 << 30
+MAX_VALUE_COUNT = 200_000
 
 # Below the server's limit of 60 s, because a frozen server is noticed only when a poll ends.
 MAX_POLL_DURATION = 10.0

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from ._backup import Backup
 from ._caller import Caller, Request
 from ._consumer import Consumer
-from ._errors import create_error
+from ._errors import OutcomeUnknownError, WaylineError, create_error
 from ._lease_backup import LeaseBackup
 from ._models import (
     ListedMessage,
@@ -39,11 +39,11 @@ from ._protocol import (
 )
 from ._refunds import create_refund
 from ._registration import Registration, WorkerSettings, run_handlers
-from ._request_ids import parse_partition_count
+from ._request_ids import is_generated_id, parse_partition_count
 from ._retry import DEFAULT_RETRY, RetryPolicy
 from ._task import Task
 from ._task_timer import DEFAULT_KILL_DELAY
-from ._tracing import add_trace_context, capture_trace_context
+from ._tracing import TraceInjector, add_trace_context, capture_trace_context
 
 
 class Queue:
@@ -104,12 +104,36 @@ class Queue:
         fields: Json = {"messages": [encode_message(message) for message in messages]}
         if not fields["messages"]:
             return []
-        if request_id is None and (injector := self._caller.trace_injector):
-            add_trace_context(fields["messages"], capture_trace_context(injector))
         # The count routes the request, so it is part of the ID. `Caller` sets both for a new ID.
         fields["partition_count"] = parse_partition_count(request_id or "")
         request = Request("POST", f"{self._path}/enqueue", fields, request_id=request_id)
+        if injector := self._caller.trace_injector:
+            return parse_message_ids(self._send_traced_enqueue(request, injector))
         return parse_message_ids(self._caller.call_enqueue(request))
+
+    def _send_traced_enqueue(self, request: Request, injector: TraceInjector) -> Json:
+        request_id, kept_contexts = request.request_id or "", self._caller.kept_contexts
+        context = (
+            kept_contexts.get_context(request_id) if request_id else capture_trace_context(injector)
+        )
+        add_trace_context(request.fields["messages"], context or {})
+        sent_fields: Json = {}
+        request.record_attempt = lambda _, fields: sent_fields.update(fields)
+        try:
+            return self._caller.call_enqueue(request)
+        except OutcomeUnknownError:
+            if context is not None and not request_id:
+                kept_contexts.keep_context(sent_fields["request_id"], context)
+            raise
+        except WaylineError as error:
+            is_context_lost = context is None and is_generated_id(request_id)
+            if not (is_context_lost and error.code == "REQUEST_ID_CONFLICT"):
+                raise
+            raise OutcomeUnknownError(
+                f"request_id {request_id!r} may have been applied with a trace context that this"
+                " client lacks; only the client of the first call can settle it",
+                "OUTCOME_UNKNOWN",
+            ) from error
 
     def dequeue(
         self, max_messages: int = 1, *, visibility: float = DEFAULT_TTL, wait: float | None = 0

@@ -33,6 +33,10 @@ def generate_request_id(time_ms: int, partition_count: int | None) -> str:
     return f"wl1-{time_ms:016x}-{secrets.token_hex(16)}{suffix}"
 
 
+def is_generated_id(request_id: str) -> bool:
+    return request_id.startswith("wl1-")
+
+
 def parse_partition_count(request_id: str) -> int | None:
     match = _PINNED_ID.fullmatch(request_id)
     return int(match[1]) if match else None

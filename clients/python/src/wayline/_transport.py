@@ -303,9 +303,7 @@ class Endpoint:
                 connection = self._idle_connections.pop()
                 if connection.sock is not None:
                     # An idle socket is readable only when the server has closed it.
-                    poller = select.poll()
-                    poller.register(connection.sock, select.POLLIN)
-                    if not poller.poll(0):
+                    if not _is_readable(connection.sock):
                         return connection
                     connection.close()
         return None
@@ -399,3 +397,11 @@ class Endpoint:
                 raise
             connection.unsaved_tls = context, tls_socket
         return connection
+
+
+def _is_readable(connection: socket.socket) -> bool:
+    if not hasattr(select, "poll"):  # Eventlet removes it.
+        return bool(select.select([connection], [], [], 0)[0])
+    poller = select.poll()
+    poller.register(connection, select.POLLIN)
+    return bool(poller.poll(0))

@@ -59,7 +59,7 @@ final class RequestIdSource {
   /** Counted from the sample's arrival, the time is never ahead of the server's. */
   String generateId() {
     long elapsedMillis = NANOSECONDS.toMillis(clock.readNanos() - receivedNanos);
-    return RequestIds.generateId(sampleMillis == 0 ? 0 : sampleMillis + elapsedMillis, random);
+    return RequestIds.generateId(sampleMillis + elapsedMillis, random);
   }
 
   void recordSample(long timeMillis, long sentBootNanos) {
@@ -73,9 +73,7 @@ final class RequestIdSource {
     isRefreshing = false;
     Response response = reply.response();
     FailureCode code = response.getFailure().getCode();
-    // A server of version 0.1, against which the load generator compares, lacks the operation. The
-    // time 0 makes ordinary IDs.
-    if (!response.hasFailure() || code == FailureCode.INVALID_ARGUMENT) {
+    if (!response.hasFailure()) {
       recordSample(response.getGetClusterTime().getTimeMs(), reply.sentBootNanos());
     } else if (!Failures.isRetryable(code)) {
       dispatcher.failWaiting(response);

@@ -35,6 +35,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -97,12 +98,14 @@ public final class WorkQueue {
   /** As {@link #enqueueBatch(List)}, under the caller's {@code requestId}. */
   public Outcome<EnqueueResponse> enqueueBatch(List<NewMessage> messages, String requestId)
       throws InterruptedException {
+    Optional<Map<String, String>> context = client.tracing.selectEnqueueContext(requestId);
     EnqueueRequest.Builder request =
         EnqueueRequest.newBuilder()
             .setQueue(name)
-            .addAllMessages(requestId.isEmpty() ? client.tracing.addToMessages(messages) : messages)
+            .addAllMessages(TracePropagator.addToMessages(messages, context.orElse(Map.of())))
             .setRequestId(requestId);
-    return client.call(Request.newBuilder().setEnqueue(request).build()).map(Response::getEnqueue);
+    Outcome<Response> outcome = client.call(Request.newBuilder().setEnqueue(request).build());
+    return client.tracing.settleEnqueue(outcome, requestId, context).map(Response::getEnqueue);
   }
 
   /**

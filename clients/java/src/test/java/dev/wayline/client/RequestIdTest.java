@@ -62,6 +62,14 @@ final class RequestIdTest extends ClientTestBase {
   }
 
   @Test
+  void mutationIsNotSentWithoutATime() throws Exception {
+    server.setHandler(GET_CLUSTER_TIME, request -> createFailure(FailureCode.INVALID_ARGUMENT));
+
+    assertThat(queue.enqueue(List.of()).isRefusedWith(FailureCode.INVALID_ARGUMENT)).isTrue();
+    assertThat(getAttempts()).isEmpty();
+  }
+
+  @Test
   void idFromTheFutureIsKeptAndCorrectsTheClock() throws Exception {
     addTimeRefusal(FailureCode.UNAVAILABLE, 1_000);
 
