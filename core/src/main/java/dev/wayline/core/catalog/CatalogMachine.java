@@ -206,6 +206,10 @@ public final class CatalogMachine implements StateMachine {
     boolean isNew = command.hasRequest() ? root.getDeduplicator().isNew(call) : call.isLive();
     Failure limitFailure = limits.checkQueue(command);
     boolean isRefused = limitFailure != null || CatalogRules.ordersBacklog(queue, command);
+    if (isNew && !isRefused && hasOutdatedCount(queue, command)) {
+      confirmReply(call, Reply.newBuilder());
+      return;
+    }
     FailureCode refusal =
         limitFailure != null ? limitFailure.getCode() : FailureCode.INVALID_ARGUMENT;
     QueueEntry next =
@@ -262,6 +266,13 @@ public final class CatalogMachine implements StateMachine {
         () ->
             announcer.confirmIndexLimit(
                 next, () -> call.sendReply(reply.build()), () -> failAsUnavailable(call)));
+  }
+
+  /** Returns whether a message may have arrived since the sender of {@code command} found none. */
+  private static boolean hasOutdatedCount(QueueEntry queue, Command command) {
+    return command.hasCountedQueueVersion()
+        && command.getCountedQueueVersion() != queue.getVersion()
+        && !queue.getSettings().getOrderedByKey();
   }
 
   private static Outcome describeResult(Command command, QueueEntry queue) {

@@ -109,7 +109,12 @@ final class QueueAdministration {
         "max_messages_per_item", settings.getMaxMessagesPerItem(), 0, Integer.MAX_VALUE);
   }
 
-  /** The catalog decides on the count, because a retry must get its record whatever that is now. */
+  /**
+   * The catalog decides on the count, because a retry must get its record whatever that is now.
+   *
+   * <p>The count closes each empty partition. A message that arrives later must first raise the
+   * queue's version, so the catalog can tell whether the count still holds.
+   */
   private void changeSettings(
       ClientRequest clientRequest,
       Command.Builder command,
@@ -119,7 +124,14 @@ final class QueueAdministration {
             clientRequest.sendCommand(
                 RootId.CATALOG,
                 command,
-                clientRequest.onSuccess(reply -> announceSettings(clientRequest, reply, setter)));
+                clientRequest.onSuccess(
+                    reply -> {
+                      if (reply.hasOutcome()) {
+                        announceSettings(clientRequest, reply, setter);
+                      } else {
+                        changeSettings(clientRequest, command, setter);
+                      }
+                    }));
     boolean setsOrder =
         command.getConfigureQueue().getOrderedByKey()
             || command.getUpdateQueueSettings().getOrderedByKey();
@@ -128,7 +140,6 @@ final class QueueAdministration {
       send.run();
       return;
     }
-    // Messages that arrive after their partition's count are converted in the background.
     PartitionCaller.findQueue(
         clientRequest,
         directory,
@@ -140,11 +151,17 @@ final class QueueAdministration {
                 queue.entry().getSettings().getOrderedByKey()
                     ? 0
                     : queue.entry().getPartitionIndexLimit(),
-                Command.newBuilder().setGetCounts(Command.GetCounts.getDefaultInstance()),
+                Command.newBuilder()
+                    .setGetCounts(Command.GetCounts.newBuilder().setClosesIfEmpty(true)),
                 (_, replies) -> {
-                  GetQueueResponse counts = QueueCounts.sumReplies(queue, replies);
-                  command.setHasQueuedMessages(
-                      QueueCounts.countStored(counts) + counts.getInFlightCount() > 0);
+                  // Moves can make the sum 0 although a partition had a message, and stayed open.
+                  command
+                      .setCountedQueueVersion(queue.entry().getVersion())
+                      .setHasQueuedMessages(
+                          QueueCounts.hasMessages(QueueCounts.sumReplies(queue, replies))
+                              || replies.stream()
+                                  .map(Reply::getCounts)
+                                  .anyMatch(QueueCounts::hasMessages));
                   send.run();
                 }));
   }

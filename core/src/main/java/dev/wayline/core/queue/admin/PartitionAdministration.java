@@ -154,6 +154,9 @@ public final class PartitionAdministration {
 
   private void confirmCounts(CallView call) {
     GetQueueResponse counts = countMessages();
+    if (call.getCommand().getGetCounts().getClosesIfEmpty() && !QueueCounts.hasMessages(counts)) {
+      closePartition(call);
+    }
     effects.confirmReply(
         call,
         Reply.newBuilder()
@@ -214,14 +217,17 @@ public final class PartitionAdministration {
       return;
     }
     root.getCounters().incrementCounter(Counter.PARTITION_CLOSES);
+    closePartition(call);
+    effects.confirmReply(call, Reply.getDefaultInstance());
+  }
+
+  private void closePartition(CallView call) {
     partition
         .editState()
         .setClosedVersion(
             Math.max(
                 partition.getState().getClosedVersion(),
                 call.getCommand().getQueue().getVersion()));
-
-    effects.confirmReply(call, Reply.getDefaultInstance());
   }
 
   private boolean isMovingMessages() {

@@ -50,6 +50,10 @@ public final class QueueCounts {
     return counts.getReadyCount() + counts.getDelayedCount() + counts.getDeadCount();
   }
 
+  public static boolean hasMessages(GetQueueResponse counts) {
+    return countStored(counts) + counts.getInFlightCount() > 0;
+  }
+
   /** Combines the counts of two partitions of one queue. */
   public static GetQueueResponse mergeCounts(GetQueueResponse first, GetQueueResponse second) {
     GetQueueResponse.Builder merged = first.toBuilder();
