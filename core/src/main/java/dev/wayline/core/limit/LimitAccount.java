@@ -58,9 +58,23 @@ final class LimitAccount {
     share.neededCount = report.getNeededCount();
     share.spareCount = report.getSpareCount();
     share.pinnedCount = isRate() ? 0 : inFlightCount;
+    share.isDraining = false;
+  }
+
+  /** Frees the units of a queue that has dropped the limit, except those of its deliveries. */
+  void drainShare(Share share, int inFlightCount) {
+    setReserved(share, isRate() ? 0 : Math.min(share.reservedCount, inFlightCount));
+    share.version = stored.getVersion();
+    share.neededCount = share.reservedCount;
+    share.spareCount = 0;
+    share.pinnedCount = share.reservedCount;
+    share.isDraining = true;
   }
 
   int computeQuota(Share share) {
+    if (share.isDraining) {
+      return 0;
+    }
     // Above a lowered limit, this is negative.
     long freeCount = countUnits() - reservedCount;
     return Math.clamp(share.reservedCount + freeCount, 0, share.targetCount);

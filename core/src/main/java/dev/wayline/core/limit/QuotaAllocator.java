@@ -79,6 +79,14 @@ public final class QuotaAllocator extends BackgroundJob {
       return RootId.fromRef(report.getRoot());
     }
 
+    int countInFlight(String name) {
+      Share share = sharesByLimit.get(name);
+      if (share == null) {
+        return 0;
+      }
+      return share.isDraining ? share.reservedCount : report.getInFlightCount();
+    }
+
     boolean hasReservation() {
       return Iterables.any(sharesByLimit.values(), share -> share.reservedCount > 0);
     }
@@ -123,10 +131,7 @@ public final class QuotaAllocator extends BackgroundJob {
   }
 
   int countInFlight(String name) {
-    return streamMembers()
-        .filter(member -> member.sharesByLimit.containsKey(name))
-        .mapToInt(member -> member.report.getInFlightCount())
-        .sum();
+    return streamMembers().mapToInt(member -> member.countInFlight(name)).sum();
   }
 
   /** Answers {@code call} once no partition can use a quota of its limit's earlier versions. */
@@ -153,7 +158,7 @@ public final class QuotaAllocator extends BackgroundJob {
     }
 
     Reply.Builder reply = Reply.newBuilder();
-    LimitUsage.Builder stored = report.toBuilder().clearQuotas();
+    LimitUsage.Builder stored = report.toBuilder().clearQuotas().clearEarlierInFlightCount();
     member.sharesByLimit.forEach(
         (name, share) -> {
           LimitQuota.Builder quota = getAccount(name).grantQuota(share).setLimit(name);
@@ -185,7 +190,11 @@ public final class QuotaAllocator extends BackgroundJob {
     }
     for (String name : List.copyOf(member.sharesByLimit.keySet())) {
       if (!Iterables.any(report.getQuotasList(), quota -> quota.getLimit().equals(name))) {
-        refillAccount(name).setReserved(requireNonNull(member.sharesByLimit.remove(name)), 0);
+        Share share = requireNonNull(member.sharesByLimit.get(name));
+        refillAccount(name).drainShare(share, report.getEarlierInFlightCount());
+        if (share.reservedCount == 0) {
+          member.sharesByLimit.remove(name);
+        }
         storeTokens(name);
       }
     }

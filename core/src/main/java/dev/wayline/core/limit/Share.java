@@ -21,6 +21,9 @@ final class Share {
   /** The quota in the last reply. */
   int grantedCount;
 
+  /** Whether the queue no longer names the limit, and only its earlier deliveries have units. */
+  boolean isDraining;
+
   boolean isUnused() {
     return reservedCount + neededCount + spareCount == 0;
   }

@@ -167,6 +167,8 @@ final class SharedLimitTest {
     assertThat(response.getUpdateQueueSettings().getSettings().hasLimits()).isFalse();
     script.scheduler.runForMillis(10_000);
     assertThat(queues.countMessages("queue")).isEqualTo(10);
+    assertThat(queues.listLimits()).extracting(Limit::getInFlightCount).containsExactly(4);
+    script.scheduler.runForMillis(ENDLESS_MILLIS);
     assertThat(queues.listLimits()).extracting(Limit::getInFlightCount).containsExactly(0);
   }
 

@@ -15,6 +15,7 @@ import dev.wayline.core.runtime.RootView;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's quotas of its queue's shared limits. It stores nothing, so a new owner has none. It
@@ -46,6 +47,13 @@ public final class SharedQuotas extends BackgroundJob {
   /** A rate's count includes the tokens of {@link #unreportedCount}. */
   private List<LimitQuota> quotas = List.of();
 
+  /**
+   * The deliveries from before this load or the last change of {@link #trackedNames}, for as long
+   * as the catalog may count them for a limit that the queue has dropped.
+   */
+  private List<DeliveryRow> earlierDeliveries = List.of();
+
+  private @Nullable List<String> trackedNames;
   private LimitUsage lastReport = LimitUsage.getDefaultInstance();
   private long reportNumber;
   private long reportMillis;
@@ -117,6 +125,14 @@ public final class SharedQuotas extends BackgroundJob {
     }
   }
 
+  /** Precedes each claim, which a limit that the queue has dropped must not count. */
+  void trackEarlierDeliveries() {
+    if (isRunning() && !listNames().equals(trackedNames)) {
+      trackedNames = listNames();
+      earlierDeliveries = deliveries.listRows().stream().filter(DeliveryRow::isInFlight).toList();
+    }
+  }
+
   /** Follows each claim, once its messages are in flight. */
   void recordClaim(int messageCount) {
     unreportedCount += messageCount;
@@ -135,6 +151,7 @@ public final class SharedQuotas extends BackgroundJob {
   @Override
   protected boolean hasWork() {
     return isReportRequested
+        || !earlierDeliveries.isEmpty()
         || Iterables.any(
             lastReport.getQuotasList(),
             quota -> quota.getCount() + quota.getNeededCount() + quota.getSpareCount() > 0)
@@ -171,6 +188,7 @@ public final class SharedQuotas extends BackgroundJob {
     LimitUsage.Builder report =
         LimitUsage.newBuilder()
             .setInFlightCount(deliveries.getInFlightCount())
+            .setEarlierInFlightCount(countEarlierDeliveries())
             .setCouldDeliver(
                 isEnabled() && (unreportedCount > 0 || (isWaiting && countFree() > 0)));
     for (String name : listNames()) {
@@ -187,6 +205,16 @@ public final class SharedQuotas extends BackgroundJob {
     } else {
       continueRun();
     }
+  }
+
+  private int countEarlierDeliveries() {
+    trackEarlierDeliveries();
+    earlierDeliveries =
+        earlierDeliveries.stream()
+            .flatMap(row -> row.listParts().stream())
+            .filter(DeliveryRow::isInFlight)
+            .toList();
+    return earlierDeliveries.stream().mapToInt(row -> row.messageCount).sum();
   }
 
   private LimitQuota.Builder describeUsage(LimitQuota quota, long readyCount, long consumerDemand) {
@@ -255,6 +283,12 @@ public final class SharedQuotas extends BackgroundJob {
       return;
     }
     quotas = reply.getLimitQuotasList().stream().map(this::acceptQuota).toList();
+    // The reply also has each dropped limit that still counts deliveries.
+    if (reportedQueueVersion == partition.getQueue().getVersion()
+        && quotas.size() == lastReport.getQuotasCount()) {
+      earlierDeliveries = List.of();
+      lastReport = lastReport.toBuilder().clearEarlierInFlightCount().build();
+    }
     onQuotaChange.run();
     continueRun();
   }

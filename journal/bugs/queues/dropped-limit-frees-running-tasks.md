@@ -1,0 +1,18 @@
+# A queue that dropped a shared limit freed the units of its running tasks
+
+- Date: 2027-01-10
+- Summary: A delivery counts for the limits under which it started, until it ends.
+
+A model found it as a tester. Two queues shared `max_concurrent` 2, and the one with two running tasks was deleted. The other delivered two more at once, and the limit listed 2. Removing or replacing the name in the queue's settings did the same.
+
+**Cause.** A partition reports only the limits that its queue names, and the catalog freed every share that a report omitted.
+
+**Fix.** A report also counts the deliveries in flight that are from before the last change of the names. For an omitted limit, the catalog keeps the lower of that and the share's units, and grants nothing.
+
+The partition knows these deliveries only in memory. A new owner takes all that are in flight when it first reports. That is a superset, so the units are freed later, never earlier, and no stored field is needed. A server of 0.5.0 behaves as before.
+
+**Rejected.** Keeping the share while the partition has any delivery is simpler, but a busy queue without a limit always has some, and would keep the units for ever. `laterDeliveriesOfTheQueueKeepNoUnit` guards against that.
+
+**Cost.** The other queues wait for those deliveries. Until then, the partition goes on reporting.
+
+**Tests.** Ten cases of `DroppedLimitTest` fail without the fix. `SharedLimitTest.raisingOrRemovingALimitReleasesMessages` asserted the bug: a count of 0 while four deliveries from under the limit ran. It now expects 4, and 0 after their end.
