@@ -66,6 +66,7 @@ public final class Root implements RootView, Effects.Host {
   private final ExpiryTimer expiryTimer;
   private final long term;
   private final TimeFloor timeFloor;
+  private final @Nullable UnsentDeliveries unsentDeliveries;
   private KeyRange keyRange = KeyRanges.ALL;
   private long deliveryNonce;
   private StateMachine machine = _ -> {};
@@ -129,6 +130,7 @@ public final class Root implements RootView, Effects.Host {
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
     timeFloor = new TimeFloor(version, storage.readClocks());
+    unsentDeliveries = id.isSingleKey() ? null : new UnsentDeliveries(version);
   }
 
   @Override
@@ -168,6 +170,11 @@ public final class Root implements RootView, Effects.Host {
   /** Commits the present content, and then discards all state that is only in memory. */
   public void reloadAfterCommit() {
     afterCommit(writer::requestReload);
+  }
+
+  @Override
+  public UnsentDeliveries getUnsentDeliveries() {
+    return requireNonNull(unsentDeliveries);
   }
 
   public RequestRecords getRecords() {
@@ -391,6 +398,9 @@ public final class Root implements RootView, Effects.Host {
     getTable().setReadFailureListener(this::checkVersion);
     if (previous != null) {
       getTable().inheritExpiries(previous.getTable(), clock.getLeadMillis(previous.clock));
+      if (unsentDeliveries != null) {
+        unsentDeliveries.inheritFrom(previous.getUnsentDeliveries());
+      }
     }
     expiryTimer.start();
     committedChangeCount = getTable().getChangeCount();
@@ -437,6 +447,9 @@ public final class Root implements RootView, Effects.Host {
         new Commit(
             next.version().build(), committedChangeCount, getLoop().getMonotonicMillis(), waiters);
     waiters = new CommitWaiters();
+    if (unsentDeliveries != null) {
+      unsentDeliveries.addVersion(commit.header());
+    }
     return commit;
   }
 
@@ -457,6 +470,9 @@ public final class Root implements RootView, Effects.Host {
   void markConfirmed(Commit commit) {
     isConfirmed = true;
     confirmedChangeCount = commit.changeCount();
+    if (unsentDeliveries != null) {
+      unsentDeliveries.markConfirmed(commit.getSequence());
+    }
   }
 
   /** Frees the space that a busy root would free with its next writes. */

@@ -32,6 +32,9 @@ public interface RootView {
 
   Deduplicator getDeduplicator();
 
+  /** A key's own root has none. */
+  UnsentDeliveries getUnsentDeliveries();
+
   Effects getEffects();
 
   JobRegistry getJobs();

@@ -9,15 +9,18 @@ import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.queue.storage.PriorityRules;
 import dev.wayline.core.queue.storage.TakenMessage;
+import dev.wayline.core.runtime.UnsentDeliveries;
 import dev.wayline.core.table.ResidentRow;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.KeyClient.KeyReply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,9 @@ public final class DeliveryTable {
   private final Map<Long, DeliveryRow> rowsBySequence = new HashMap<>();
   private final NavigableMap<Long, DeliveryRow> batchesBySequence = new TreeMap<>();
   private final List<DeliveryRow> changedRows = new ArrayList<>();
+
+  /** The unsent deliveries that have ended, until that is committed. */
+  private final Set<UnsentDeliveries.Id> uncommittedRefunds = new LinkedHashSet<>(0);
 
   // These count messages.
   private final int[] unclaimedCountsByPriority = new int[PriorityRules.HIGHEST_FIRST.size()];
@@ -122,11 +128,16 @@ public final class DeliveryTable {
 
   /** Restores a stored row. A task that was being acquired or prefetched is ready again. */
   DeliveryRow loadRow(Entry entry) {
-    DeliveryState inFlight =
-        entry.getMessage().getIsUnsent() ? DeliveryState.UNSENT : DeliveryState.SENT;
-    DeliveryRow row =
-        new DeliveryRow(entry, MessageRules.isInFlight(entry) ? inFlight : DeliveryState.READY);
+    DeliveryRow row = new DeliveryRow(entry, DeliveryState.READY);
     row.stored = partition.table.getResidentRow(partition.getDeliveryKey(row.sequence));
+    if (MessageRules.isInFlight(entry)) {
+      if (!row.isStoredAsUnsent && partition.root.getUnsentDeliveries().contains(getId(row))) {
+        row.isStoredAsUnsent = true;
+        markChanged(row);
+        partition.effects.executeTask(partition.effects::requestCommit);
+      }
+      row.state = row.isStoredAsUnsent ? DeliveryState.UNSENT : DeliveryState.SENT;
+    }
     insertRow(row);
     return row;
   }
@@ -242,9 +253,36 @@ public final class DeliveryTable {
     }
   }
 
-  /** Frees the keys whose leases nobody can claim any more, because the root has been closed. */
+  /** Keeps an unsent {@code row} known as such, in case the commit of its end fails. */
+  void recordRefund(DeliveryRow row) {
+    UnsentDeliveries.Id id = getId(row);
+    uncommittedRefunds.add(id);
+    partition.effects.afterCommit(() -> uncommittedRefunds.remove(id));
+  }
+
+  /**
+   * Frees the keys whose leases nobody can claim any more, because the root has been closed. The
+   * root's next load in this process takes over the deliveries that are still unsent then.
+   */
   public void abandonGrants() {
     rowsBySequence.values().forEach(this::abandonGrant);
+    partition.root.getUnsentDeliveries().addSource(this::withdrawUnsent);
+  }
+
+  private Set<UnsentDeliveries.Id> withdrawUnsent() {
+    Set<UnsentDeliveries.Id> ids = new LinkedHashSet<>(uncommittedRefunds);
+    for (DeliveryRow row : rowsBySequence.values()) {
+      if (row.state == DeliveryState.UNSENT) {
+        // Only an open reply still reads the row, so the counts of the closed root do not matter.
+        row.state = DeliveryState.WITHDRAWN;
+        ids.add(getId(row));
+      }
+    }
+    return ids;
+  }
+
+  private UnsentDeliveries.Id getId(DeliveryRow row) {
+    return new UnsentDeliveries.Id(partition.getDeliveryKey(row.sequence), row.attempt);
   }
 
   void abandonGrant(DeliveryRow row) {

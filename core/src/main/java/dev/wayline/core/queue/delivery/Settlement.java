@@ -297,6 +297,9 @@ public final class Settlement {
             partition.getQueue().getSettings(),
             MessageRules.computeDueWallMillis(partition.getClusterTimeMillis(), delayMillis));
     boolean wasSent = row.state != DeliveryState.UNSENT;
+    if (!wasSent) {
+      deliveries.recordRefund(row);
+    }
     deliveries.removeRow(row);
     for (Entry message : messages) {
       scheduler.requeueMessage(AttemptHistory.recordEnd(partition, message, reason, wasSent));
