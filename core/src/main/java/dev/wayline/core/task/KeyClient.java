@@ -27,6 +27,8 @@ import dev.wayline.core.task.TaskRules.KeyAnswer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries the messages of one root's partitions to their tasks' keys. A key of the same root gets
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * is a task of the root, and runs after the sending rule has returned.
  */
 public final class KeyClient {
+  private static final Logger logger = LoggerFactory.getLogger(KeyClient.class);
   private static final int ACQUIRE_TIMEOUT_MILLIS = 4000;
 
   private final Root root;
@@ -208,10 +211,19 @@ public final class KeyClient {
           nameLog.finishAcquisition(name, isLogged, reply);
           KeyReply grant = new KeyReply(reply, sentMillis + reply.getValidForMs(), null);
           if (root.getScope().isClosed() && reply.getToken() != 0) {
-            abandonKey(name, request.getLease().getTask(), grant);
+            abandonKeyAfterClose(name, request.getLease().getTask(), grant);
           }
           root.getScope().runTask(() -> callback.accept(grant));
         });
+  }
+
+  /** A closed scope contains no exception, and has no state that one could damage. */
+  private void abandonKeyAfterClose(String name, TaskId task, KeyReply grant) {
+    try {
+      abandonKey(name, task, grant);
+    } catch (RuntimeException exception) {
+      logger.error("The closed root {} could not abandon a lease", root.getId(), exception);
+    }
   }
 
   private @Nullable KeyRow findHeldKey(KeyReply grant) {

@@ -1,12 +1,14 @@
 package dev.wayline.simulation;
 
 import static dev.wayline.simulation.ScriptedCluster.QUEUE;
+import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.GetLeaseRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.WriteRule;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,7 +47,7 @@ final class UncaughtExceptionTest {
   @ValueSource(ints = {0, 1, 2})
   void callIsAnsweredAfterAnExceptionInTheRouter(int serverIndex) {
     script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().get(serverIndex));
-    AtomicBoolean isInjected = injectExceptionIn("Router.submitCall");
+    AtomicBoolean isInjected = injectExceptionIn(script, "Router.submitCall");
     AtomicBoolean isAnswered = new AtomicBoolean();
     script.startUnrecorded(
         Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey("key")),
@@ -59,8 +61,31 @@ final class UncaughtExceptionTest {
     assertThat(isAnswered).isTrue();
   }
 
+  /** A repeated write closes the partition's root while the task's key is being acquired. */
+  @Test
+  void serverSurvivesAnExceptionWhileAClosedRootAbandonsALease() {
+    var objects = new ScriptedCluster(Layout.OBJECTS);
+    objects.enqueueMessage("key");
+    objects.scheduler.runForMillis(5_000);
+    WriteRule heldGrant = WriteRule.of(WriteRule.Action.HOLD_REPLY, "/key/");
+    objects.cluster.getStore().addWriteRule(heldGrant);
+    objects.startUnrecorded(Request.newBuilder().setDequeue(newDequeue(QUEUE)), _ -> {});
+    objects.measureMillisUntil(() -> objects.cluster.getStore().getInterceptedCount(heldGrant) > 0);
+    objects
+        .cluster
+        .getStore()
+        .addWriteRule(WriteRule.of(WriteRule.Action.REPEAT_REQUEST, "/queue/").withMaxCount(1));
+    objects.enqueueMessage("");
+    AtomicBoolean isInjected = injectExceptionIn(objects, "KeyClient.abandonKey");
+
+    objects.cluster.getStore().removeWriteRule(heldGrant);
+    objects.measureMillisUntil(isInjected::get);
+
+    assertThat(objects.cluster.getProcesses()).allMatch(ServerProcess::isAlive);
+  }
+
   private List<Response> enqueueAfterExceptionsIn(String method) {
-    AtomicBoolean isInjected = injectExceptionIn(method);
+    AtomicBoolean isInjected = injectExceptionIn(script, method);
     // The catalog commits too, so a single exception could miss the queue's root.
     enqueueOnce();
     script.cluster.getProcesses().forEach(TaskFaults::cancelPendingFault);
@@ -81,7 +106,7 @@ final class UncaughtExceptionTest {
   }
 
   /** Throws at each clock read whose stack has {@code method}. */
-  private AtomicBoolean injectExceptionIn(String method) {
+  private static AtomicBoolean injectExceptionIn(ScriptedCluster script, String method) {
     AtomicBoolean isInjected = new AtomicBoolean();
     for (ServerProcess server : script.cluster.getProcesses()) {
       server.exitAfterInjectedExceptions();
