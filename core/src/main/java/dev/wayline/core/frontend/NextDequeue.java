@@ -65,6 +65,7 @@ final class NextDequeue {
         command.build(),
         callReply -> {
           reply = callReply.hasNext() ? callReply.getNext() : null;
+          dequeue.setIsRepeated(callReply.getMayHaveLostNext());
           onReply.accept(callReply);
         });
   }

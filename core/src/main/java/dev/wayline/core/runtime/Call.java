@@ -34,6 +34,7 @@ public final class Call implements CallView {
   private final Loop loop;
   private final long arrivalMillis;
   private final Consumer<Reply> callback;
+  private final boolean hadNext;
   private Command command;
   private RootId rootId;
   private @Nullable KeyRange redirectingRange;
@@ -74,6 +75,7 @@ public final class Call implements CallView {
     this.rootId = RootId.fromRef(command.getRoot());
     this.arrivalMillis = arrivalMillis;
     this.callback = callback;
+    this.hadNext = command.hasNext();
   }
 
   public static Call fromForward(Loop loop, Forward forward, Consumer<Reply> callback) {
@@ -435,9 +437,17 @@ public final class Call implements CallView {
     if (isCongested) {
       return reply.toBuilder().setIsCongested(true).build();
     }
-    return nextReply == null || reply.hasFailure()
-        ? reply
-        : reply.toBuilder().setNext(nextReply).build();
+    if (!hadNext || reply.hasFailure()) {
+      return reply;
+    }
+    Reply.Builder completed = reply.toBuilder();
+    if (nextReply != null) {
+      completed.setNext(nextReply);
+    }
+    if (isAmbiguous || (isNextStarted && nextReply == null)) {
+      completed.setMayHaveLostNext(true);
+    }
+    return completed.build();
   }
 
   /** Fails with a transient {@code code}; {@code predicate} continues "The request for key K". */

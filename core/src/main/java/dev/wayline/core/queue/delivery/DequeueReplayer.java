@@ -73,7 +73,9 @@ record DequeueReplayer(Partition partition, KeyClient keys, DeliveryTable delive
     // If a server has repeated this attempt, the client may know of no earlier one, and would take
     // the reply for the call's whole effect. Its retry gets the deliveries that remain.
     if (current.size() < ClaimRules.decodeDeliveries(outcome).size()
-        && (call.isRepeated() || call.getCommand().getRequest().getFirstAttempt())) {
+        && (call.isRepeated()
+            || call.getCommand().getDequeue().getIsRepeated()
+            || call.getCommand().getRequest().getFirstAttempt())) {
       partition.effects.requestCommit();
       partition.effects.sendFailure(
           call,
