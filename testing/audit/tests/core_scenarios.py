@@ -505,11 +505,11 @@ def forge_uncounted_delivery(history: ForgedHistory, is_violated: bool) -> None:
 
 
 @register_scenario(queues.check_last_errors)
-def forge_dead_letter_error_without_redrive(history: ForgedHistory, is_violated: bool) -> None:
+def forge_replaced_error_after_redrive(history: ForgedHistory, is_violated: bool) -> None:
     history.dequeue_message("first")
-    history.nack_message("first")
-    history.add_call("redrive", {"queue": "other" if is_violated else QUEUE}, {})
-    error = queues.DEAD_LETTER_ERRORS[-1]
+    history.nack_message("first", error="failed")
+    history.add_call("redrive", {"queue": QUEUE}, {})
+    error = "the attempt ended without an error text from its consumer" if is_violated else "failed"
     history.dequeue_message("second", attempt=2, uncounted_attempts=1, last_error=error)
 
 

@@ -9,11 +9,6 @@ from ..load.queues import count_messages
 from .model import REMOVING_OPERATIONS, Grant, Model, Violation
 
 WALL_CLOCK_TOLERANCE_SECONDS = 0.05
-# What a server stores with a dead letter whose last attempt had no error.
-DEAD_LETTER_ERRORS = [
-    "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked",
-    "the attempt ended without an error text from its consumer",
-]
 
 
 def check_message_origin(model: Model) -> Iterator[Violation]:
@@ -179,19 +174,11 @@ def count_refunds(nacks: Iterable[Call]) -> int:
 
 
 def check_last_errors(model: Model) -> Iterator[Violation]:
-    redrives = model.get_calls("redrive")
     for delivery in itertools.chain.from_iterable(model.deliveries_by_body.values()):
         nacks = [nack for nack in list_earlier_nacks(model, delivery) if "error" in nack.request]
         expected: list[str | None] = [None]
         for nack in nacks:
             expected = [nack.request["error"], *([] if nack.is_applied else expected)]
-        if delivery.fields.get("uncounted_attempts") and any(
-            redrive.may_be_applied
-            and redrive.request["queue"] == delivery.call.request["queue"]
-            and redrive.start < delivery.received_at
-            for redrive in redrives
-        ):
-            expected += DEAD_LETTER_ERRORS
         if (error := delivery.fields.get("last_error")) not in expected:
             yield Violation(f"last_error {error} is not in {expected}", [*nacks, delivery.call])
 

@@ -50,7 +50,10 @@ final class AttemptHistoryTest {
         .extracting(ListedMessage::getLastError)
         .singleElement()
         .asString()
-        .contains(expectedError);
+        .contains(expectedError)
+        .endsWith("an earlier error");
+    redriveQueue();
+    assertThat(dequeueMessage().getLastError()).isEqualTo("an earlier error");
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.Payload;
+import dev.wayline.core.queue.delivery.AttemptHistory;
 import dev.wayline.core.queue.delivery.DeliveryScheduler;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.EnqueuedBatches;
@@ -351,6 +352,9 @@ public final class PartitionListing {
         ListedMessage.Builder message =
             ListingRules.describeMessage(partition.getIndex(), row.entry, index, wallMillis)
                 .setState(Ascii.toLowerCase(filter.getState().name()));
+        if (filter.getState() == MessageFilter.State.DEAD) {
+          message.setLastError(AttemptHistory.explainDeadLetter(row.entry.getMessage()));
+        }
         if (row.failure != null) {
           message.setError(row.failure);
         } else if (decoded != null && request.getOmitsContents()) {

@@ -9,9 +9,15 @@ import dev.wayline.core.proto.QueuedMessage;
 import dev.wayline.core.queue.partition.Partition;
 import dev.wayline.core.queue.storage.MessageRules;
 import dev.wayline.core.runtime.RootView;
+import java.util.List;
 
 /** Records who ran a message's attempts, when, and how they ended. It needs feature level 4. */
-final class AttemptHistory {
+public final class AttemptHistory {
+  private static final String EXPIRY_ERROR =
+      "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked";
+  private static final String MISSING_ERROR =
+      "the attempt ended without an error text from its consumer";
+
   private static final int MAX_RECORD_COUNT = 5;
   private static final int MAX_ERROR_BYTES = 256;
   private static final int MIN_REPORTED_FAILURE_COUNT = 2;
@@ -37,7 +43,7 @@ final class AttemptHistory {
     QueuedMessage.Builder message = ended.toBuilder().clearOwner().clearStartedWallMs();
     if (wasSent) {
       long wallMillis = partition.getClusterTimeMillis();
-      String error = reason.getIsExpiry() ? SettlementRules.EXPIRY_ERROR : reason.getError();
+      String error = reason.getIsExpiry() ? EXPIRY_ERROR : reason.getError();
       message.addAttempts(
           MessageRules.describeAttempt(ended, wallMillis).setErrorBytes(truncateError(error)));
       if (message.getAttemptsCount() > MAX_RECORD_COUNT) {
@@ -48,6 +54,24 @@ final class AttemptHistory {
       }
     }
     return entry.toBuilder().setMessage(message).build();
+  }
+
+  /**
+   * Returns the {@code last_error} in a dead letter's listing. If the last attempt gave no error,
+   * an earlier one's alone would mislead, so the text starts with how that attempt ended.
+   */
+  public static String explainDeadLetter(QueuedMessage message) {
+    String error = message.getLastError();
+    String lastAttemptError =
+        message.getAttemptsCount() == 0 ? error : message.getAttemptsList().getLast().getError();
+    if (!lastAttemptError.isEmpty() && !lastAttemptError.equals(EXPIRY_ERROR)) {
+      return error;
+    }
+    String explanation = lastAttemptError.isEmpty() ? MISSING_ERROR : EXPIRY_ERROR;
+    // Release 0.5.0 stored these texts in place of the error.
+    return List.of("", EXPIRY_ERROR, MISSING_ERROR).contains(error)
+        ? explanation
+        : explanation + "; an earlier attempt failed with: " + error;
   }
 
   /** Returns what the earlier attempts add to the row of {@code message}. */

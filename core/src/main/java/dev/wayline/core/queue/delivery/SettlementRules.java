@@ -19,10 +19,6 @@ final class SettlementRules {
   /** Lets the key of an expired lease send its result before it is asked. */
   static final int EXPIRY_MARGIN_MILLIS = 100;
 
-  static final String EXPIRY_ERROR =
-      "the delivery expired: its consumer was killed, hung or disconnected, or its lease was revoked";
-  static final String MISSING_ERROR = "the attempt ended without an error text from its consumer";
-
   private static final QueueSettings SINGLE_ATTEMPT =
       QueueSettings.newBuilder().setMaxAttempts(1).build();
 
@@ -45,7 +41,6 @@ final class SettlementRules {
     return MessageRules.splitIfBatch(row.encodeEntry()).stream()
         .map(message -> countAttempt(message, reason, row.state == DeliveryState.UNSENT))
         .map(message -> MessageRules.endDelivery(message, limit, dueWallMillis))
-        .map(message -> explainDeadLetter(message, reason))
         .toList();
   }
 
@@ -61,16 +56,6 @@ final class SettlementRules {
 
   static long computeProbeDelayMillis(Reply reply) {
     return reply.hasFailure() ? PROBE_DELAY_MILLIS : reply.getValidForMs() + EXPIRY_MARGIN_MILLIS;
-  }
-
-  /** An earlier attempt's error would mislead whoever reads the dead letter. */
-  private static Entry explainDeadLetter(Entry entry, NackReason reason) {
-    QueuedMessage message = entry.getMessage();
-    if (message.getStatus() != QueuedMessage.Status.DEAD || !reason.getError().isEmpty()) {
-      return entry;
-    }
-    String error = reason.getIsExpiry() ? EXPIRY_ERROR : MISSING_ERROR;
-    return entry.toBuilder().setMessage(message.toBuilder().setLastError(error)).build();
   }
 
   private static Entry countAttempt(Entry entry, NackReason reason, boolean isUnsent) {

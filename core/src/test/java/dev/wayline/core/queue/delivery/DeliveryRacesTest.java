@@ -109,7 +109,7 @@ final class DeliveryRacesTest {
     QueuedMessage dead = claimAndNack(task, none, DeliveryState.SENT).getMessage();
     assertThat(dead.getStatus()).isEqualTo(QueuedMessage.Status.DEAD);
     assertThat(dead.getAttempt() - dead.getUnsentAttempts()).isEqualTo(3);
-    assertThat(dead.getLastError()).isEqualTo(SettlementRules.MISSING_ERROR);
+    assertThat(dead.getLastError()).isEqualTo("stopped");
   }
 
   @Test
