@@ -91,7 +91,7 @@ public final class StateMemory {
         hashTenant(lease), stagingBudgetBytes - stagedBytes.getTotalBytes());
   }
 
-  /** Returns the memory of each tenant's leases and deliveries. */
+  /** Returns the memory of each tenant's leases, deliveries and blocked keys. */
   public TenantUsage getTenants() {
     return tenants;
   }
@@ -194,9 +194,12 @@ public final class StateMemory {
    * it adds.
    */
   private boolean tryAdmitBeyondRecords(long nowMillis) {
-    return !isExhausted()
-        && usedBytes.get() - recordBytes.get() <= budgetBytes
-        && workRecordReserve.tryTakeBytes(WORK_RECORD_BYTES, nowMillis);
+    return !isFullBeyondRecords() && workRecordReserve.tryTakeBytes(WORK_RECORD_BYTES, nowMillis);
+  }
+
+  /** As {@link #isFull}, without the request records, unless those exhaust the memory. */
+  public boolean isFullBeyondRecords() {
+    return isExhausted() || usedBytes.get() - recordBytes.get() > budgetBytes;
   }
 
   /** Admits a result transfer to a full server. One with follow-ups to many queues adds memory. */
@@ -226,6 +229,11 @@ public final class StateMemory {
 
   public boolean isExhausted() {
     return usedBytes.get() > 2 * budgetBytes;
+  }
+
+  /** Returns whether a tenant may grow for work that can wait, and still has space for more. */
+  public boolean isWithinHalfShare(long tenantHash) {
+    return tenants.isWithinShare(tenantHash, (budgetBytes - usedBytes.get()) / 2);
   }
 
   /** On a full server, no tenant is within its share. */

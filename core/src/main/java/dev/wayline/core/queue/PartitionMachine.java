@@ -123,6 +123,7 @@ final class PartitionMachine {
   void start() {
     // A change of layout copies the catalog's settings without applying them.
     clearDisabledOrder();
+    scheduler.blocked.resumeKeys();
     scheduler.getSubqueues().sequencer.requestAdvance();
     partition.jobs.startJobs();
     settlement.recoverTasks(_ -> true);

@@ -2,6 +2,8 @@ package dev.wayline.core.table;
 
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.port.MemoryPool;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One root's part of the server's {@link StateMemory}. */
@@ -10,6 +12,7 @@ public final class MemoryAccount {
   private static final int MAX_UNREPORTED_BYTES = 16 << 10;
 
   private final StateMemory total;
+  private @Nullable Map<Long, Long> bytesByTenant;
   private long reportedBytes;
   private long unreportedBytes;
   private long recordBytes;
@@ -28,6 +31,19 @@ public final class MemoryAccount {
       total.addBytes(unreportedBytes);
       reportedBytes += unreportedBytes;
       unreportedBytes = 0;
+    }
+  }
+
+  /**
+   * Charges counted memory to a tenant, at most until the root is closed. {@link WorkRows} does so
+   * for leases and deliveries.
+   */
+  public void chargeTenant(long tenantHash, long byteCount) {
+    if (!isClosed) {
+      bytesByTenant = bytesByTenant == null ? new HashMap<>(2) : bytesByTenant;
+      bytesByTenant.merge(tenantHash, byteCount, Long::sum);
+      bytesByTenant.remove(tenantHash, 0L);
+      total.getTenants().addBytes(tenantHash, byteCount);
     }
   }
 
@@ -76,6 +92,10 @@ public final class MemoryAccount {
     releaseReadBuffer();
     releaseMergeBuffer(mergeBytes);
     addRecordBytes(-recordBytes);
+    if (bytesByTenant != null) {
+      bytesByTenant.forEach((hash, byteCount) -> total.getTenants().addBytes(hash, -byteCount));
+      bytesByTenant = null;
+    }
     total.addBytes(-reportedBytes);
     reportedBytes = 0;
     isClosed = true;

@@ -297,7 +297,7 @@ final class BlockedPriorityTest {
     script.measureMillisUntil(() -> deliveredKeys.size() >= highCount);
 
     int lowCount = deliveredKeys.size() - Collections.frequency(deliveredKeys, "");
-    KnownIssue.expectFailure(() -> assertThat(lowCount).isLessThanOrEqualTo(highCount / 32));
+    assertThat(lowCount).isLessThanOrEqualTo(highCount / 32);
   }
 
   private static List<String> dequeueKeys(ScriptedCluster script, int count) {

@@ -2,6 +2,7 @@ package dev.wayline.core.queue.delivery;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets one task of each key proceed, and keeps the key's other tasks in a subqueue of their own,
  * where they delay nobody. This only avoids useless attempts; the key's lease is what excludes.
+ *
+ * <p>Each key with waiting tasks has a resident row, and is charged to its queue. A new owner opens
+ * and watches only as many as its memory allows, so it can load more keys than their writer held.
  */
 public final class BlockedTasks {
   private static final long RETRY_MILLIS = 1000;
@@ -57,22 +61,38 @@ public final class BlockedTasks {
 
   private static final long MAX_CHECK_DEBT_MILLIS = MAX_PRIORITY_DELAY_MILLIS * CHECK_TIME_DIVISOR;
 
+  /** A queue's charge for a key's row, and for the open subqueues and the poll of such a key. */
+  private static final long ROW_CHARGE_BYTES = 700;
+
+  private static final long OPEN_CHARGE_BYTES = 2300;
+
+  /** No deferred key is checked while this many others of its priority are. */
+  private static final int MAX_CHECK_COUNT = 2048;
+
+  /** The keys of a priority that are checked or unblocked at any usage. They fill one reply. */
+  private static final int MIN_OPEN_KEY_COUNT = 128;
+
+  private static final long RESUME_INTERVAL_MILLIS = 2000;
+
   private final Partition partition;
   private final Subqueue.Listener listener;
   private final Consumer<SubqueueCursor> onUnreadable;
   private final Map<String, BusyKey> keysByName = new HashMap<>();
 
-  /** Those with subqueues. Most busy keys only have a task in flight. */
+  /** Those with open subqueues. Most busy keys only have a task in flight. */
   private final Set<BusyKey> waitingKeys = new LinkedHashSet<>(0);
 
   /** The {@code CHECKING} keys, which delay the lower priorities. */
   private final PriorityQueues<BusyKey> firstChecks = new PriorityQueues<>();
 
   private final PriorityQueues<BusyKey> unblockedKeys = new PriorityQueues<>();
+  private final PriorityQueues<BusyKey> deferredKeys = new PriorityQueues<>();
   private final Set<String> changedNames = new LinkedHashSet<>();
   private final OldestRowFinder oldestFinder;
   private long messageCount;
+  private int keyCount;
   private int unreachableCount;
+  private boolean isResumeScheduled;
 
   /** The monotonic time up to which checks have been charged, so that overlaps count once. */
   private long checkChargeMillis = Long.MIN_VALUE;
@@ -91,8 +111,53 @@ public final class BlockedTasks {
   /** Restores a stored subqueue, after the locks of the deliveries. */
   void loadKey(BlockedKey stored) {
     BusyKey key = keysByName.computeIfAbsent(stored.getKey(), BusyKey::new);
-    messageCount += openSubqueues(key, stored).getMessageCount();
-    updatePriority(key);
+    messageCount += KeySubqueues.countMessages(stored);
+    countKey(key, 1);
+    key.closedSubqueues = stored;
+    if (key.state == State.FREE) {
+      key.watchStartMillis = partition.root.getMonotonicMillis();
+      setState(key, State.DEFERRED);
+    } else {
+      openSubqueues(key);
+    }
+  }
+
+  /** Starts to check the deferred keys that the memory allows, highest priority first. */
+  public void resumeKeys() {
+    if (deferredKeys.size() == 0) {
+      return;
+    }
+    for (MessagePriority priority : PriorityRules.HIGHEST_FIRST) {
+      for (BusyKey key;
+          (key = deferredKeys.peekFirst(priority)) != null && mayResumeKey(priority); ) {
+        openSubqueues(key);
+        setState(key, State.CHECKING);
+      }
+    }
+    scheduleResume();
+  }
+
+  private boolean mayResumeKey(MessagePriority priority) {
+    int checkCount = firstChecks.countNodes(priority);
+    return checkCount + unblockedKeys.countNodes(priority) < MIN_OPEN_KEY_COUNT
+        || (checkCount < MAX_CHECK_COUNT
+            && partition.root.getStateMemory().isWithinHalfShare(getTenantHash()));
+  }
+
+  private void scheduleResume() {
+    if (!isResumeScheduled && deferredKeys.size() > 0) {
+      isResumeScheduled = true;
+      partition.effects.scheduleTask(
+          RESUME_INTERVAL_MILLIS,
+          () -> {
+            isResumeScheduled = false;
+            resumeKeys();
+          });
+    }
+  }
+
+  boolean hasDeferredKeys() {
+    return deferredKeys.size() > 0;
   }
 
   public long getMessageCount() {
@@ -113,6 +178,11 @@ public final class BlockedTasks {
 
   Set<MessagePriority> getUnblockedPriorities() {
     return unblockedKeys.getPriorities();
+  }
+
+  /** Returns the number of keys with waiting tasks. */
+  int getKeyCount() {
+    return keyCount;
   }
 
   int getUnblockedKeyCount() {
@@ -148,7 +218,7 @@ public final class BlockedTasks {
   }
 
   public boolean mayHaveReadyTasks() {
-    return unblockedKeys.size() + firstChecks.size() + unreachableCount > 0;
+    return unblockedKeys.size() + firstChecks.size() + deferredKeys.size() + unreachableCount > 0;
   }
 
   /**
@@ -156,7 +226,7 @@ public final class BlockedTasks {
    */
   public boolean mayBeInState(String name, boolean isReady) {
     return switch (requireNonNull(keysByName.get(name)).state) {
-      case CHECKING, UNREACHABLE -> true;
+      case DEFERRED, CHECKING, UNREACHABLE -> true;
       case UNBLOCKED -> isReady;
       case FREE, LOCKED, WATCHED -> !isReady;
     };
@@ -194,6 +264,9 @@ public final class BlockedTasks {
   void lockKey(String name, long sequence) {
     BusyKey key = keysByName.computeIfAbsent(name, BusyKey::new);
     if (key.state != State.LOCKED) {
+      if (key.closedSubqueues != null) {
+        openSubqueues(key);
+      }
       setState(key, State.LOCKED);
       key.lockingSequence = sequence;
     }
@@ -272,6 +345,7 @@ public final class BlockedTasks {
       lockKey(key.name, task.getSequence());
       key.isPromoted |= usesCredits;
       countRemoval(key, 1);
+      resumeKeys();
     } else if (key.state == State.UNBLOCKED && !key.getSubqueues().selectCursor().isLoading()) {
       unblockedKeys.remove(key);
       updatePriority(key);
@@ -306,7 +380,7 @@ public final class BlockedTasks {
   /** Replaces {@code row}, at any position of the subqueue of {@code name}, with its remainder. */
   void replaceRow(String name, Row row, @Nullable Entry remainder) {
     BusyKey key = requireNonNull(keysByName.get(name));
-    long previousCount = key.getSubqueues().getMessageCount();
+    long previousCount = openSubqueues(key).getMessageCount();
     key.getSubqueues().replaceRow(row.getKey(), row.getEntry(), remainder);
     countRemoval(key, previousCount - key.getSubqueues().getMessageCount());
     listener.onMessagesReady();
@@ -318,7 +392,8 @@ public final class BlockedTasks {
 
   /** Forgets the subqueues, whose rows a purge has made unreachable. */
   void clearSubqueues() {
-    listWaitingKeys().forEach(this::closeSubqueues);
+    listWaitingKeys().forEach(this::removeSubqueues);
+    deferredKeys.listNodes().forEach(this::removeSubqueues);
     messageCount = 0;
   }
 
@@ -329,10 +404,16 @@ public final class BlockedTasks {
       BusyKey key = keysByName.get(name);
       if (key == null || key.subqueues == null) {
         partition.table.removeResident(rowKey);
-      } else {
-        partition.table.putResident(
-            rowKey,
-            Entry.newBuilder().setBlockedKey(key.subqueues.toStored().setKey(name)).build());
+        continue;
+      }
+      BlockedKey stored = key.subqueues.toStored().setKey(key.name).build();
+      Entry entry = Entry.newBuilder().setBlockedKey(stored).build();
+      if (key.state != State.DEFERRED || !entry.equals(partition.table.getResident(rowKey))) {
+        partition.table.putResident(rowKey, entry);
+      }
+      if (key.state == State.DEFERRED) {
+        closeSubqueues(key);
+        key.closedSubqueues = requireNonNull(partition.table.getResident(rowKey)).getBlockedKey();
       }
     }
     changedNames.clear();
@@ -345,7 +426,11 @@ public final class BlockedTasks {
         (next == State.UNREACHABLE ? 1 : 0) - (key.state == State.UNREACHABLE ? 1 : 0);
     // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
     if (key.state != next) {
-      (key.state == State.CHECKING ? firstChecks : unblockedKeys).remove(key);
+      switch (key.state) {
+        case DEFERRED -> deferredKeys.remove(key);
+        case CHECKING -> firstChecks.remove(key);
+        default -> unblockedKeys.remove(key);
+      }
     }
     key.state = next;
     key.watch.cancel();
@@ -353,7 +438,7 @@ public final class BlockedTasks {
     updatePriority(key);
     switch (next) {
       case FREE -> keysByName.remove(key.name);
-      case LOCKED -> {}
+      case LOCKED, DEFERRED -> {}
       case CHECKING, UNREACHABLE -> watchKey(key, 0);
       case WATCHED -> watchKey(key, Limits.MAX_WAIT_MILLIS);
       case UNBLOCKED -> listener.onMessagesReady();
@@ -368,6 +453,12 @@ public final class BlockedTasks {
         && key.queuedPriority != key.getSubqueues().findTopPriority()) {
       firstChecks.put(key.getSubqueues().findTopPriority(), key);
       key.checkStartMillis = partition.root.getMonotonicMillis();
+    } else if (key.state == State.DEFERRED) {
+      deferredKeys.put(
+          key.closedSubqueues != null
+              ? KeySubqueues.findTopPriority(key.closedSubqueues)
+              : key.getSubqueues().findTopPriority(),
+          key);
     }
   }
 
@@ -400,13 +491,24 @@ public final class BlockedTasks {
               Math.max(checkDebtEndMillis, nowMillis) + durationMillis * CHECK_TIME_DIVISOR,
               nowMillis + MAX_CHECK_DEBT_MILLIS + MAX_PRIORITY_DELAY_MILLIS);
     }
-    if (Failures.isRetryable(reply.getFailure().getCode())) {
+    boolean isUnreachable = Failures.isRetryable(reply.getFailure().getCode());
+    if ((isUnreachable || reply.getLease().getHeld())
+        && hasDeferredKeys()
+        && partition.root.getStateMemory().isFullBeyondRecords()) {
+      // The keys take turns, so that held ones cannot keep a free one deferred.
+      setState(key, State.DEFERRED);
+      changedNames.add(key.name);
+      saveChanges();
+      return;
+    }
+    if (isUnreachable) {
       setState(key, State.UNREACHABLE);
     } else if (reply.getLease().getHeld()) {
       setState(key, State.WATCHED);
     } else {
       setState(key, reply.getIsReserved() ? State.CHECKING : State.UNBLOCKED);
     }
+    resumeKeys();
   }
 
   private void awaitChecks(long remainingMillis, BooleanSupplier condition, Runnable action) {
@@ -421,8 +523,10 @@ public final class BlockedTasks {
 
   private void addRow(String name, UnaryOperator<RowKey> addPosition, Entry entry) {
     BusyKey key = keysByName.computeIfAbsent(name, BusyKey::new);
-    KeySubqueues subqueues =
-        key.subqueues != null ? key.subqueues : openSubqueues(key, BlockedKey.getDefaultInstance());
+    if (key.subqueues == null && key.closedSubqueues == null) {
+      countKey(key, 1);
+    }
+    KeySubqueues subqueues = openSubqueues(key);
     // A lone head overtakes nothing, and its subqueue tells the next owner its priority without a
     // read. It is not alone if another task has the lock, since a refusal adds that one here too.
     boolean isLoneHead =
@@ -441,7 +545,14 @@ public final class BlockedTasks {
     updatePriority(key);
   }
 
-  private KeySubqueues openSubqueues(BusyKey key, BlockedKey stored) {
+  /** {@link #saveChanges} closes those of a deferred key again, which the caller must change. */
+  private KeySubqueues openSubqueues(BusyKey key) {
+    if (key.subqueues != null) {
+      return key.subqueues;
+    }
+    BlockedKey stored = requireNonNullElse(key.closedSubqueues, BlockedKey.getDefaultInstance());
+    key.closedSubqueues = null;
+    chargeQueue(OPEN_CHARGE_BYTES);
     waitingKeys.add(key);
     key.subqueues =
         new KeySubqueues(
@@ -461,10 +572,32 @@ public final class BlockedTasks {
     key.getSubqueues().close();
     key.subqueues = null;
     waitingKeys.remove(key);
+    chargeQueue(-OPEN_CHARGE_BYTES);
+  }
+
+  private void removeSubqueues(BusyKey key) {
+    if (key.subqueues != null) {
+      closeSubqueues(key);
+    }
+    key.closedSubqueues = null;
+    countKey(key, -1);
     changedNames.add(key.name);
     if (key.state != State.LOCKED) {
       setState(key, State.FREE);
     }
+  }
+
+  private void countKey(BusyKey key, int sign) {
+    keyCount += sign;
+    chargeQueue(sign * (ROW_CHARGE_BYTES + key.name.length()));
+  }
+
+  private void chargeQueue(long byteCount) {
+    partition.root.getMemory().chargeTenant(getTenantHash(), byteCount);
+  }
+
+  private long getTenantHash() {
+    return partition.getRoutes().digest().high();
   }
 
   private void removeUnreadable(BusyKey key, SubqueueCursor unreadable) {
@@ -478,8 +611,8 @@ public final class BlockedTasks {
     messageCount -= count;
     changedNames.add(key.name);
     if (key.getSubqueues().getMessageCount() == 0) {
-      closeSubqueues(key);
-    } else if (key.state == State.UNBLOCKED) {
+      removeSubqueues(key);
+    } else if (key.state == State.UNBLOCKED || key.state == State.DEFERRED) {
       updatePriority(key);
     }
   }

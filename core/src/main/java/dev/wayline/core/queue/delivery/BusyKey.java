@@ -3,6 +3,7 @@ package dev.wayline.core.queue.delivery;
 import static java.util.Objects.requireNonNull;
 
 import dev.wayline.core.port.Cancellable;
+import dev.wayline.core.proto.BlockedKey;
 import dev.wayline.core.queue.storage.KeySubqueues;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,11 @@ final class BusyKey extends PriorityQueues.Node<BusyKey> {
   /** The sequence number of the task that has the key while that is {@code LOCKED}. */
   long lockingSequence;
 
-  /** Null while no task waits, which only a {@code LOCKED} key allows. */
+  /** Null while no task waits, which only a {@code LOCKED} key allows, or while they are closed. */
   @Nullable KeySubqueues subqueues;
+
+  /** The content of a {@code DEFERRED} key's row, while its subqueues are closed. */
+  @Nullable BlockedKey closedSubqueues;
 
   Cancellable watch = Cancellable.NONE;
 
@@ -36,6 +40,8 @@ final class BusyKey extends PriorityQueues.Node<BusyKey> {
     FREE,
     /** One of this partition's tasks has it. */
     LOCKED,
+    /** It waits for the memory to be checked, and takes little more than its row meanwhile. */
+    DEFERRED,
     /** Its owner has not yet said whether it is held. */
     CHECKING,
     /** It was held, and a long poll waits for its release. */
@@ -48,8 +54,9 @@ final class BusyKey extends PriorityQueues.Node<BusyKey> {
     boolean mayPrecede(State next) {
       return switch (next) {
         case FREE, LOCKED -> this != next;
+        case DEFERRED -> this != LOCKED && this != UNBLOCKED && this != DEFERRED;
         case CHECKING -> this != UNBLOCKED;
-        case WATCHED, UNBLOCKED -> this != UNBLOCKED && this != FREE;
+        case WATCHED, UNBLOCKED -> this != UNBLOCKED && this != FREE && this != DEFERRED;
         case UNREACHABLE -> this == CHECKING || this == WATCHED || this == UNREACHABLE;
       };
     }

@@ -406,11 +406,14 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
   }
 
   /**
-   * Only a delivery frees an unblocked key or a returned message, so one batch at a time is
-   * admitted.
+   * Only a delivery frees an unblocked key, a key's lock or a returned message, so one batch at a
+   * time is admitted.
    */
   private boolean mayDeliverToFreeMemory() {
-    return scheduler.blocked.getUnblockedKeyCount() + deliveries.getMessageCount() > 0
+    return scheduler.blocked.getUnblockedKeyCount()
+                + scheduler.locks.getLockCount()
+                + deliveries.getMessageCount()
+            > 0
         && deliveries.getInFlightCount() == 0
         && claimer.isIdle();
   }

@@ -42,6 +42,12 @@ public final class DeliveryScheduler {
 
   private static final int MAX_LOOK_AHEAD_COUNT = 1024;
 
+  /** From this many unblocked keys of a priority, the subqueues pay for the tasks they block. */
+  private static final int MIN_KEY_COUNT_FOR_TURN_DEBT = 128;
+
+  /** The turns that the unblocked keys get for each such task. With more than 1, they shrink. */
+  private static final int TURNS_PER_BLOCKED_TASK = 2;
+
   /** A larger body of a returned message is read again, since its memory is not reserved. */
   private static final int MAX_RETURNED_BODY_BYTES = 4096;
 
@@ -56,7 +62,16 @@ public final class DeliveryScheduler {
   /** For each priority, the index of the cursor that had the last turn. */
   private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
 
+  /** For each priority, the turns that the subqueues owe to the unblocked keys. */
+  private final long[] turnDebts = new long[turns.length];
+
   private Subqueues subqueues;
+
+  /**
+   * The fewest blocked keys since the queue began to lack memory. While it has more, the subqueues
+   * get no turn, since any of their tasks could add another.
+   */
+  private int maxBlockedKeyCount = Integer.MAX_VALUE;
 
   private int lookAheadWindow;
   private int lookAheadCount;
@@ -218,10 +233,12 @@ public final class DeliveryScheduler {
     return limit.isEnabled() ? Math.min(countFreeQuota(), countReady()) : countReady();
   }
 
-  /** Returns whether a read or a cleanup delays a message, other than a corrupted one. */
+  /** Returns whether a read, a cleanup or memory delays a message that is not corrupted. */
   boolean hasStalledMessages() {
     return countFreeQuota() > 0
-        && (subqueues.hasStalledMessages() || mayHaveCancelledPredecessors());
+        && (subqueues.hasStalledMessages()
+            || blocked.hasDeferredKeys()
+            || mayHaveCancelledPredecessors());
   }
 
   /**
@@ -283,12 +300,12 @@ public final class DeliveryScheduler {
   /**
    * Makes the next messages deliveries, and locks their keys.
    *
-   * @param mustFreeMemory whether the returned messages and unblocked keys of any priority may go
-   *     first
+   * @param lacksMemory whether the blocked keys may not grow
    */
-  List<DeliveryRow> takeMessages(int maxCount, boolean mustFreeMemory) {
+  List<DeliveryRow> takeMessages(int maxCount, boolean lacksMemory) {
     Selection selection = new Selection(Math.min(maxCount, countFreeQuota()));
-    selection.mustFreeMemory = mustFreeMemory;
+    maxBlockedKeyCount =
+        lacksMemory ? Math.min(maxBlockedKeyCount, blocked.getKeyCount()) : Integer.MAX_VALUE;
     if (limit.isEnabled() && deliveries.getBackingOffCount() > 0) {
       // Otherwise the tasks of a few unavailable keys would pass the whole quota among themselves.
       fillSelection(selection, /* includesReturned= */ false);
@@ -319,7 +336,7 @@ public final class DeliveryScheduler {
           selection.isAwaitingRead |=
               !turn.usesCredits() && blocked.isCheckingAbove(turn.priority());
           if (includesReturned) {
-            selection.listPriorities().forEach(priority -> takeReturned(priority, selection));
+            takeReturned(turn.priority(), selection);
           }
           takeInTurns(turn.priority(), cursors, selection);
           if (includesReturned) {
@@ -353,6 +370,10 @@ public final class DeliveryScheduler {
   private void takeInTurns(
       MessagePriority priority, List<SubqueueCursor> cursors, Selection selection) {
     for (int missCount = 0; selection.hasSpace() && missCount <= cursors.size(); ) {
+      if (tryPayTurnDebt(priority, selection)) {
+        missCount = 0;
+        continue;
+      }
       int turn = (turns[priority.getNumber()] + 1) % (cursors.size() + 1);
       turns[priority.getNumber()] = turn;
       boolean hasAdvanced =
@@ -361,6 +382,28 @@ public final class DeliveryScheduler {
               : takeFromSubqueue(cursors.get(turn), selection);
       missCount = hasAdvanced ? 0 : missCount + 1;
     }
+  }
+
+  /**
+   * Gives the unblocked keys a turn that they are owed, or ends {@code selection} until they can
+   * use it. One turn of a subqueue can block many tasks, and one of theirs removes one, so with
+   * equal turns a backlog with several tasks for each key would become resident.
+   */
+  private boolean tryPayTurnDebt(MessagePriority priority, Selection selection) {
+    int index = priority.getNumber();
+    if (turnDebts[index] == 0) {
+      return false;
+    }
+    if (blocked.countUnblocked(priority) < MIN_KEY_COUNT_FOR_TURN_DEBT) {
+      turnDebts[index] = 0;
+      return false;
+    }
+    if (takeUnblocked(selection)) {
+      turnDebts[index]--;
+      return true;
+    }
+    selection.isAwaitingRead = blocked.delaysLowerPriorities(priority);
+    return selection.isAwaitingRead;
   }
 
   /** Replaces {@code row} of any subqueue, which must be current, with what remains of it. */
@@ -497,18 +540,16 @@ public final class DeliveryScheduler {
   }
 
   private boolean takeUnblocked(Selection selection) {
-    for (MessagePriority priority : selection.listPriorities()) {
-      TakenMessage task = blocked.takeUnblocked(priority, selection.turn.usesCredits());
-      if (task != null) {
-        selectOrDelay(task, selection);
-        return true;
-      }
+    TakenMessage task =
+        blocked.takeUnblocked(selection.turn.priority(), selection.turn.usesCredits());
+    if (task != null) {
+      selectOrDelay(task, selection);
     }
-    return false;
+    return task != null;
   }
 
   private boolean takeFromSubqueue(SubqueueCursor cursor, Selection selection) {
-    Entry first = isAwaitingFlush ? null : peekReady(cursor);
+    Entry first = isAwaitingFlush || exceedsKeyLimit() ? null : peekReady(cursor);
     if (first == null) {
       return false;
     }
@@ -539,6 +580,11 @@ public final class DeliveryScheduler {
       selectOrDelay(message, selection);
     }
     return !messages.isEmpty();
+  }
+
+  /** Only a subqueue has the task that holds a key's lock, and so frees the tasks behind that. */
+  private boolean exceedsKeyLimit() {
+    return blocked.getKeyCount() > maxBlockedKeyCount && locks.getLockCount() == 0;
   }
 
   private void selectOrDelay(TakenMessage message, Selection selection) {
@@ -589,9 +635,11 @@ public final class DeliveryScheduler {
   }
 
   private void blockEntry(String key, Entry entry) {
+    MessagePriority priority = MessageTraits.getTraits(entry).getPriority();
     blocked.addEntry(key, entry);
-    resolvePriorityInversion(
-        key, MessageTraits.getTraits(entry).getPriority(), !partition.isOrdered());
+    turnDebts[priority.getNumber()] +=
+        (long) TURNS_PER_BLOCKED_TASK * MessageRules.countMessages(entry);
+    resolvePriorityInversion(key, priority, !partition.isOrdered());
     partition.effects.requestCommit();
     if (!isAwaitingFlush
         && !entry.hasEnqueuedBatch()
@@ -609,7 +657,6 @@ public final class DeliveryScheduler {
   private static final class Selection {
     final List<DeliveryRow> rows = new ArrayList<>(1);
     PriorityRules.Turn turn = new PriorityRules.Turn(MessagePriority.NORMAL, 0);
-    boolean mustFreeMemory;
     boolean isPrefetch;
 
     /** Whether a task of an earlier turn, or its key, is being read, which ends the selection. */
@@ -632,11 +679,6 @@ public final class DeliveryScheduler {
       turn = newTurn;
       creditedCount = 0;
       limitCount = messageCount + Math.min(turn.maxCount(), maxCount - messageCount);
-    }
-
-    /** Returns the priorities whose returned messages and unblocked keys this turn may take. */
-    List<MessagePriority> listPriorities() {
-      return mustFreeMemory ? PriorityRules.HIGHEST_FIRST : List.of(turn.priority());
     }
 
     int countSpace() {

@@ -60,6 +60,12 @@ public final class KeySubqueues {
     return cursors.values().stream().mapToLong(cursor -> cursor.subqueue.getMessageCount()).sum();
   }
 
+  public static long countMessages(BlockedKey stored) {
+    return stored.getSubqueue().getMessageCount()
+        + stored.getHighSubqueue().getMessageCount()
+        + stored.getLowSubqueue().getMessageCount();
+  }
+
   public long getFirstReadyWallMillis() {
     return cursors.values().stream()
         .mapToLong(cursor -> cursor.subqueue.getFirstReadyWallMillis())
@@ -104,6 +110,16 @@ public final class KeySubqueues {
     return head.isEmpty()
         ? MessagePriority.NORMAL
         : MessageTraits.getTraits(head.getFirst()).getPriority();
+  }
+
+  /** As {@link #findTopPriority()}, for subqueues that are not open. */
+  public static MessagePriority findTopPriority(BlockedKey stored) {
+    if (stored.getHighSubqueue().getMessageCount() > 0) {
+      return MessagePriority.HIGH;
+    }
+    return stored.getSubqueue().getMessageCount() > 0
+        ? MessagePriority.NORMAL
+        : MessagePriority.LOW;
   }
 
   /** Returns whether the read of a batch has failed since the last task was taken. */
