@@ -183,6 +183,15 @@ final class BlockingStore {
     }
   }
 
+  /**
+   * Writes {@code body} only over {@code confirmed}, which {@link #confirmObject} has returned.
+   * Returns false if the object has changed since.
+   */
+  boolean tryReplaceObject(String name, ByteString confirmed, ByteString body) {
+    return updateObject(name, stored -> stored == null || stored.equals(confirmed) ? body : stored)
+        .equals(body);
+  }
+
   /** Returns the newest body. An absent object is created with {@code defaultBody}. */
   ByteString confirmObject(String name, ByteString defaultBody) {
     return updateObject(name, stored -> requireNonNullElse(stored, defaultBody));

@@ -91,6 +91,7 @@ public final class BucketBackup {
     servers.checkNoServer();
 
     Format newestFormat = confirmFormat(format);
+    checkNoAlarm(newestFormat);
     ClockReadings clocks = roots.loadClocks();
     List<SavedPart> parts = new ArrayList<>(saveSharedRoots(newestFormat));
     if (newestFormat.getShardCount() == 0) {
@@ -100,16 +101,23 @@ public final class BucketBackup {
     Thread.sleep(Math.min(detectionTime.toMillis(), ServerFence.EFFECT_MILLIS));
     servers.checkNoServer();
     Parallel.runAll(parts, CONCURRENCY, this::checkUnchanged);
-    // A store that has gone back may have lost a recovery, of which its servers' alarm still tells.
-    int generation = Math.max(newestFormat.getGeneration(), Generations.confirmAlarm(source) - 1);
+    checkNoAlarm(newestFormat);
     BackupManifest.Builder manifest =
         claim.toBuilder()
-            .setFormat(newestFormat.toBuilder().setGeneration(generation))
+            .setFormat(newestFormat)
             .addAllPartNames(Lists.transform(parts, SavedPart::name));
     if (newestFormat.getFeatureLevel() >= FeatureLevel.RELEASE_0_5) {
       manifest.setClocks(clocks.toBuilder().clearReadings().clearServing());
     }
     transfer.replaceClaim(claim, manifest.build());
+  }
+
+  /** A restore would serve the bucket without its alarm, and without the repairs of a recovery. */
+  private void checkNoAlarm(Format format) {
+    if (Generations.hasAlarm(source, format)) {
+      throw new BackupException(
+          "The bucket has a rollback alarm, so it may have lost writes. Run `wayline recover`, and then repeat this command");
+    }
   }
 
   private BackupManifest claimTarget(Format format) {

@@ -119,6 +119,7 @@ public final class BucketRestore {
     Format.Builder restored =
         OldFormats.migrateFormat(claim.getFormat()).toBuilder()
             .setGeneration(generation)
+            .setRecoveryGeneration(original.getRecoveryGeneration())
             .setRequestHorizonMs(horizonMillis)
             .setNumberOffset(NumberFloors.computeOffset(wallClock.millis()));
     return publishFormat(claim, restored.build());

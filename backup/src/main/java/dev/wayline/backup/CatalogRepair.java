@@ -36,13 +36,15 @@ final class CatalogRepair {
 
   private final BlockingStore store;
   private final Format format;
+  private final ClosedBucket bucket;
   private final Map<String, QueueEntry> newestEntriesByQueue = new ConcurrentHashMap<>();
   private final Map<String, QueueEntry> oldestOpenEntriesByQueue = new ConcurrentHashMap<>();
   private final Map<String, Integer> openIndexLimitsByQueue = new ConcurrentHashMap<>();
 
-  CatalogRepair(BlockingStore store, Format format) {
-    this.store = store;
-    this.format = format;
+  CatalogRepair(ClosedBucket bucket) {
+    this.store = bucket.store();
+    this.format = bucket.format();
+    this.bucket = bucket;
   }
 
   /** Returns whether the partition at {@code index} takes messages, as far as it knows. */
@@ -80,11 +82,8 @@ final class CatalogRepair {
     ByteString confirmed = store.confirmObject(CATALOG_NAME, RootCodec.EMPTY_ROOT);
     ByteString repaired = buildCatalog(confirmed);
     if (!repaired.equals(confirmed)) {
-      ByteString written =
-          store.updateObject(
-              CATALOG_NAME,
-              stored -> stored == null || stored.equals(confirmed) ? repaired : stored);
-      if (!written.equals(repaired)) {
+      bucket.checkClosed();
+      if (!store.tryReplaceObject(CATALOG_NAME, confirmed, repaired)) {
         repairCatalog();
       }
     }

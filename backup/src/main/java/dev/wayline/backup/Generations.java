@@ -6,6 +6,7 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.proto.Alarm;
+import dev.wayline.core.proto.Format;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,19 @@ final class Generations {
   static int confirmAlarm(BlockingStore bucket) {
     return decodeMinimum(
         ObjectNames.ALARM, bucket.confirmUnlessDamaged(ObjectNames.ALARM, encodeMinimum(0)));
+  }
+
+  /** Returns whether servers refuse the bucket, as they also do if its alarm is damaged. */
+  static boolean hasAlarm(BlockingStore bucket, Format format) {
+    try {
+      ByteString alarm = bucket.confirmObject(ObjectNames.ALARM, encodeMinimum(0));
+      return decodeMinimum(ObjectNames.ALARM, alarm) > format.getGeneration();
+    } catch (BackupException e) {
+      if (e.isDamage()) {
+        return true;
+      }
+      throw e;
+    }
   }
 
   /** Returns the next restore's lowest generation, which proves that the counter is writable. */

@@ -32,11 +32,12 @@ public final class KeyIndexReset {
       return;
     }
     BlockingStore store = new BlockingStore(futureStore);
+    new ClosedBucket(store, format)
+        .replaceFormat(stored -> stored.toBuilder().clearHasCompleteKeyIndex().build());
     Parallel.runAll(
         NameRows.listRoots(format),
         NameRows.INDEX_ROOT_COUNT,
         root -> resetScan(store, root, onSkipped));
-    var _ = store.replaceObject(ObjectNames.FORMAT, KeyIndexReset::markIndexIncomplete);
   }
 
   private static void resetScan(BlockingStore store, RootId root, Consumer<String> onSkipped) {
@@ -70,12 +71,5 @@ public final class KeyIndexReset {
             .setSequence(version.getSequence() + 1)
             .setResident(
                 StoredRows.replaceRows(version.getResident(), List.of(), List.of(progress))));
-  }
-
-  private static ByteString markIndexIncomplete(ByteString body) {
-    Format format =
-        BlockingStore.decodeObject(ObjectNames.FORMAT, body, Envelope.Kind.FORMAT, Format.parser());
-    return Envelope.encodeObject(
-        Envelope.Kind.FORMAT, format.toBuilder().clearHasCompleteKeyIndex().build());
   }
 }

@@ -27,11 +27,11 @@ import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.KeyState;
 import dev.wayline.core.proto.Lease;
 import dev.wayline.core.proto.Outgoing;
-import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PartitionState;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.QueuedMessage;
+import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.proto.StoredTree;
 import dev.wayline.core.proto.TaskId;
 import dev.wayline.core.queue.Inbox;
@@ -75,6 +75,7 @@ final class LayoutConversion {
   private final Format sourceFormat;
   private final Format format;
   private final QueueMapping queues;
+  private final CountRecordMerger countRecords;
   private final Map<RootId, NewRoot> sharedRoots = new ConcurrentHashMap<>();
   private final Map<Mark, Long> acceptedNumbers = new ConcurrentHashMap<>();
   private final Map<RootId, Outbox> outboxes = new ConcurrentHashMap<>();
@@ -90,6 +91,7 @@ final class LayoutConversion {
     this.sourceFormat = sourceFormat;
     this.format = format;
     this.queues = new QueueMapping(sourceFormat, format);
+    this.countRecords = new CountRecordMerger(queues, format, this::addCountRecord);
   }
 
   /** Runs before any other method. */
@@ -160,6 +162,7 @@ final class LayoutConversion {
   /** Runs after every root has been converted, and returns their highest request horizon. */
   long finishRoots() {
     moveFollowUps();
+    countRecords.emitMergedRows();
     // A retry can reach a root that has received no row.
     GroupIds.listGroupRoots(format).forEach(this::getSharedRoot);
     getSharedRoot(RootId.CATALOG);
@@ -183,8 +186,10 @@ final class LayoutConversion {
       for (Row row : inlinePayloads(root, batch)) {
         if (row.getEntry().hasKey()) {
           rowsByKey.put(row.getKey().getDigest(), row);
-        } else if (row.getEntry().hasGroup() || row.getEntry().hasMemberCounts()) {
+        } else if (row.getEntry().hasGroup()) {
           convertGroupRow(root, row, isResident);
+        } else if (row.getEntry().hasMemberCounts()) {
+          countRecords.addRow(row);
         } else if (row.getEntry().hasOriginalSequence()) {
           // A deleted queue keeps its unique IDs, although it has no partition.
           addRow(queues.getRoutes(row.getKey().getDigest()).target().getRoot(0), row, false, root);
@@ -272,7 +277,7 @@ final class LayoutConversion {
   private void convertKey(StoredRoot root, List<Row> rows, List<Row> results) {
     Row row = rows.getFirst();
     RootId id = RootId.forKey(format, row.getKey().getDigest());
-    Entry.Builder entry = row.getEntry().toBuilder();
+    Entry.Builder entry = convertProgress(row).getEntry().toBuilder();
     KeyState key = entry.getKey();
     if (key.getLease().hasTask()) {
       TaskId task = queues.convertTask(key.getLease().getTask());
@@ -294,7 +299,7 @@ final class LayoutConversion {
         root.version(),
         bufferBytes);
     for (Row version : rows.subList(1, rows.size())) {
-      target.addRow(version, false, root.version(), bufferBytes);
+      target.addRow(convertProgress(version), false, root.version(), bufferBytes);
     }
     for (Row result : inlinePayloads(root, results)) {
       convertResult(result)
@@ -305,6 +310,21 @@ final class LayoutConversion {
       keyHorizon.addRoot(root.version());
       target.writeRoot(keyHorizon);
     }
+  }
+
+  /** The task's next attempt gets the value as its progress only if the two IDs are equal. */
+  private Row convertProgress(Row row) {
+    if (!row.getEntry().getKey().hasProgressTask()) {
+      return row;
+    }
+    Entry.Builder entry = row.getEntry().toBuilder();
+    TaskId task = queues.convertTask(entry.getKey().getProgressTask());
+    if (task == null) {
+      entry.getKeyBuilder().clearProgressTask();
+    } else {
+      entry.getKeyBuilder().setProgressTask(task);
+    }
+    return new Row(row.getKey(), entry.build());
   }
 
   private void copyBlob(RootId source, RootId target, KeyState version) {
@@ -338,19 +358,14 @@ final class LayoutConversion {
 
   private void convertGroupRow(StoredRoot root, Row row, boolean isResident) {
     Entry.Builder entry = row.getEntry().toBuilder();
-    RootId target;
-    if (entry.hasGroup()) {
-      entry.setPayload(convertFollowUps(entry.getPayload()));
-      target = GroupIds.getGroupRoot(format, entry.getGroup().getName());
-    } else {
-      PartitionRef member = queues.convertMember(entry.getMemberCounts().getMember());
-      entry.getMemberCountsBuilder().setMember(member);
-      target =
-          RowKind.fromKey(row.getKey()) == RowKind.MEMBER_COUNTS
-              ? GroupIds.getRoot(format, member)
-              : GroupIds.getGroupRoot(format, entry.getMemberCounts().getGroup());
-    }
+    entry.setPayload(convertFollowUps(entry.getPayload()));
+    RootId target = GroupIds.getGroupRoot(format, entry.getGroup().getName());
     addRow(target, new Row(row.getKey(), entry.build()), isResident, root);
+  }
+
+  /** A count record has no deadline, and so needs nothing of its original root. */
+  private void addCountRecord(RootId id, Row row) {
+    getSharedRoot(id).addRow(row, true, RootVersion.getDefaultInstance(), getBufferBytes());
   }
 
   private void convertPartitionRow(StoredRoot root, Row row, boolean isResident) {
@@ -375,7 +390,9 @@ final class LayoutConversion {
           "%s has a delivery outside its queue's index limit",
           root.id());
       // The partition keeps only its request horizon, since a retry may start there.
-      getSharedRoot(routes.target().getRoot(index));
+      if (index < routes.target().getBaseCount()) {
+        getSharedRoot(routes.target().getRoot(index));
+      }
       return;
     }
     Entry entry = row.getEntry();

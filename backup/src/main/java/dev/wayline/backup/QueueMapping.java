@@ -75,28 +75,29 @@ final class QueueMapping {
 
   /**
    * Returns the new root of follow-ups in transit, which servers load without a client's call. That
-   * is their source partition's, which counts them, or else a root of groups.
+   * is the root of the partition that counts them, or else a root of groups.
    *
    * @param sourceHash {@code Outgoing.source_queue}, which names a queue or a group
    */
   RootId convertOutbox(RootId root, long sourceHash) {
     Routes routes = routesByHash.get(sourceHash);
-    if (routes != null
-        && routes.source.getIndexIn(root) < routes.target.entry().getPartitionIndexLimit()) {
-      return routes.target.getRoot(routes.source.getIndexIn(root));
+    int indexLimit = routes == null ? 0 : routes.target.entry().getPartitionIndexLimit();
+    if (routes != null && indexLimit > 0) {
+      int index = routes.source.getIndexIn(root);
+      return routes.target.getRoot(index < indexLimit ? index : 0);
     }
     List<RootId> groupRoots = GroupIds.listGroupRoots(targetFormat);
     return groupRoots.get(Math.floorMod(sourceHash, groupRoots.size()));
   }
 
-  /**
-   * A group keeps the count record of a partition that is left behind, since it counts the done
-   * messages.
-   */
+  /** Returns partition 0 in place of one that is left behind. */
   PartitionRef convertMember(PartitionRef member) {
-    return GroupIds.isGroup(member)
-        ? member
-        : getRoutes(GroupIds.getDigest(member)).target.getPartition(member.getIndex());
+    if (GroupIds.isGroup(member)) {
+      return member;
+    }
+    QueueRoutes target = getRoutes(GroupIds.getDigest(member)).target;
+    return target.getPartition(
+        member.getIndex() < target.entry().getPartitionIndexLimit() ? member.getIndex() : 0);
   }
 
   /** A partition that is left behind has no delivery, and so needs no part of a limit. */

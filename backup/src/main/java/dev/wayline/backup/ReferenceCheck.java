@@ -36,6 +36,8 @@ public final class ReferenceCheck {
           .toList();
 
   private final BlockingStore store;
+  private final ClosedBucket bucket;
+  private final UsedGenerations usedGenerations = new UsedGenerations();
   private final CatalogRepair catalogRepair;
   private final ShardRepair shardRepair;
   private final Set<String> unusableRootNames = new ConcurrentSkipListSet<>();
@@ -44,8 +46,9 @@ public final class ReferenceCheck {
 
   public ReferenceCheck(FutureStore store, Format format) {
     this.store = new BlockingStore(store);
-    this.catalogRepair = new CatalogRepair(this.store, format);
-    this.shardRepair = new ShardRepair(this.store, format);
+    this.bucket = new ClosedBucket(this.store, format);
+    this.catalogRepair = new CatalogRepair(bucket);
+    this.shardRepair = new ShardRepair(bucket);
   }
 
   /**
@@ -84,6 +87,11 @@ public final class ReferenceCheck {
     }
     throwIfRootsAreUnusable();
     return true;
+  }
+
+  /** Returns a generation above that of every number in the checked roots. */
+  public int getMinGeneration() {
+    return usedGenerations.getMaxGeneration() + 1;
   }
 
   /** Returns the objects that were not checked, because their requests kept failing. */
@@ -133,6 +141,8 @@ public final class ReferenceCheck {
 
   private void throwIfRootsAreUnusable() {
     if (!unusableRootNames.isEmpty()) {
+      // The servers of a later recovery delete the segments that they have replaced.
+      bucket.checkClosed();
       throw new BackupException(
           "These roots cannot be loaded, because the store has lost their rows. Restore a"
               + " backup; or delete them, which loses their keys and messages, and repeat this"
@@ -152,12 +162,8 @@ public final class ReferenceCheck {
       return;
     }
     try {
-      // A stale version references objects that were rightly deleted.
-      ByteString body = store.confirmObject(name, RootCodec.EMPTY_ROOT);
-      StoredRoot stored =
-          StoredRoot.decodeRoot(
-              BackupPart.Root.newBuilder().setName(name).setBody(body).build(), store);
-      StoredRoot root = stored.version().hasLogPosition() ? leaveLog(name, stored) : stored;
+      StoredRoot root = confirmWithoutLog(name);
+      usedGenerations.recordVersion(root.version());
       List<String> structureNames =
           ObjectInspector.listStructure(root.version()).stream()
               .filter(Payload::hasObject)
@@ -172,6 +178,7 @@ public final class ReferenceCheck {
                 root.listReferences(
                         entry -> {
                           if (!root.isFormat1()) {
+                            usedGenerations.recordEntry(entry);
                             catalogRepair.recordEntry(root.id(), entry);
                             shardRepair.recordEntry(root.id(), entry);
                           }
@@ -185,13 +192,24 @@ public final class ReferenceCheck {
     }
   }
 
-  /** Stores what the log has of {@code checkpoint}, so that no server meets its lost entries. */
-  private StoredRoot leaveLog(String name, StoredRoot checkpoint) {
+  /** Stores what a commit log has of the root, so that no server meets its lost entries. */
+  private StoredRoot confirmWithoutLog(String name) {
+    // A stale version references objects that were rightly deleted.
+    ByteString body = store.confirmObject(name, RootCodec.EMPTY_ROOT);
+    StoredRoot checkpoint =
+        StoredRoot.decodeRoot(
+            BackupPart.Root.newBuilder().setName(name).setBody(body).build(), store);
+    if (!checkpoint.version().hasLogPosition()) {
+      return checkpoint;
+    }
     RootVersion version =
         StoredLog.replayLog(
             store, checkpoint.id(), checkpoint.version(), _ -> truncatedRootNames.add(name));
-    var _ = store.replaceObject(name, _ -> RootCodec.encodeRoot(version.toBuilder()));
-    return new StoredRoot(checkpoint.id(), version, store);
+    if (store.tryReplaceObject(name, body, RootCodec.encodeRoot(version.toBuilder()))) {
+      return new StoredRoot(checkpoint.id(), version, store);
+    }
+    bucket.checkClosed();
+    return confirmWithoutLog(name);
   }
 
   private boolean markIfLost(String name) {

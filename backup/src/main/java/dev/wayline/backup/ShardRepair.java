@@ -1,5 +1,8 @@
 package dev.wayline.backup;
 
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.objectstore.FeatureLevel;
@@ -30,12 +33,17 @@ final class ShardRepair {
 
   private final BlockingStore store;
   private final Format format;
+  private final ClosedBucket bucket;
   private final AtomicInteger neededCount = new AtomicInteger();
   private final AtomicLong maxVersion = new AtomicLong();
 
-  ShardRepair(BlockingStore store, Format format) {
-    this.store = store;
-    this.format = format;
+  /** It has only a hash of the body, since the bodies of all shards may not fit in memory. */
+  private record ShardVersion(RootId id, HashCode hash, ShardState state) {}
+
+  ShardRepair(ClosedBucket bucket) {
+    this.store = bucket.store();
+    this.format = bucket.format();
+    this.bucket = bucket;
   }
 
   /** Records any evidence of further shards, which the catalog may have lost. Thread-safe. */
@@ -69,34 +77,41 @@ final class ShardRepair {
       return;
     }
     List<Integer> indexes = IntStream.range(0, indexLimit).boxed().toList();
-    List<ShardState> states = Parallel.mapAll(indexes, CONCURRENCY, this::readState);
-    List<ShardState> repaired = RepairRules.repairStates(baseCount, states);
-    Parallel.runAll(
-        indexes.stream().filter(index -> !repaired.get(index).equals(states.get(index))).toList(),
-        CONCURRENCY,
-        index ->
-            putRow(
-                RootId.forShard(index),
-                new Row(
-                    ShardRows.STATE_KEY,
-                    Entry.newBuilder().setShardState(repaired.get(index)).build())));
+    List<ShardVersion> shards = Parallel.mapAll(indexes, CONCURRENCY, this::readShard);
+    HashCode catalogHash = hashBody(confirmRoot(RootId.CATALOG));
+    bucket.checkClosed();
+    List<ShardState> repaired =
+        RepairRules.repairStates(baseCount, Lists.transform(shards, ShardVersion::state));
+    List<Boolean> results =
+        Parallel.mapAll(
+            indexes, CONCURRENCY, index -> tryPutState(shards.get(index), repaired.get(index)));
     ShardCounts counts = RepairRules.computeCounts(maxVersion.get(), repaired);
-    putRow(
-        RootId.CATALOG,
-        new Row(
-            CatalogMachine.SHARD_COUNTS_KEY, Entry.newBuilder().setShardCounts(counts).build()));
+    Row countsRow =
+        new Row(CatalogMachine.SHARD_COUNTS_KEY, Entry.newBuilder().setShardCounts(counts).build());
+    if (results.contains(false) || !tryPutRow(RootId.CATALOG, catalogHash, countsRow)) {
+      repairShards();
+    }
   }
 
-  private ShardState readState(int index) {
+  private ShardVersion readShard(int index) {
     RootId id = RootId.forShard(index);
-    return ShardRows.getState(
-        index,
-        format.getShardCount(),
-        replayRoot(id, confirmRoot(id)).findResident(ShardRows.STATE_KEY));
+    ByteString confirmed = confirmRoot(id);
+    Entry state = replayRoot(id, confirmed).findResident(ShardRows.STATE_KEY);
+    return new ShardVersion(
+        id, hashBody(confirmed), ShardRows.getState(index, format.getShardCount(), state));
   }
 
-  private void putRow(RootId id, Row row) {
+  private boolean tryPutState(ShardVersion shard, ShardState state) {
+    Row row = new Row(ShardRows.STATE_KEY, Entry.newBuilder().setShardState(state).build());
+    return state.equals(shard.state) || tryPutRow(shard.id, shard.hash, row);
+  }
+
+  /** Returns false if the root is no longer the version from which {@code row} was computed. */
+  private boolean tryPutRow(RootId id, HashCode expectedHash, Row row) {
     ByteString confirmed = confirmRoot(id);
+    if (!hashBody(confirmed).equals(expectedHash)) {
+      return false;
+    }
     RootVersion version = replayRoot(id, confirmed).version();
     RootVersion.Builder next =
         version.toBuilder()
@@ -104,14 +119,12 @@ final class ShardRepair {
             .setFeatureLevel(Math.max(version.getFeatureLevel(), FeatureLevel.RELEASE_0_5))
             .setShardCount(id.equals(RootId.CATALOG) ? 0 : format.getShardCount())
             .setResident(StoredRows.replaceRows(version.getResident(), List.of(), List.of(row)));
-    ByteString body = RootCodec.encodeRoot(next);
-    ByteString written =
-        store.updateObject(
-            ObjectNames.getRootName(id),
-            stored -> stored == null || stored.equals(confirmed) ? body : stored);
-    if (!written.equals(body)) {
-      putRow(id, row);
-    }
+    return store.tryReplaceObject(
+        ObjectNames.getRootName(id), confirmed, RootCodec.encodeRoot(next));
+  }
+
+  private static HashCode hashBody(ByteString body) {
+    return Hashing.sha256().hashBytes(body.asReadOnlyByteBuffer());
   }
 
   private ByteString confirmRoot(RootId id) {

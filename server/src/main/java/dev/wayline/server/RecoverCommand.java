@@ -56,26 +56,29 @@ public final class RecoverCommand extends BucketCommand {
 
   @Override
   String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException {
-    checkReferences(loop, store);
-    Format format =
-        FormatOptions.awaitFormat(
-            loop,
-            (onFormat, onRefused) ->
-                new BucketRecovery(loop, store, onRefused)
-                    .recoverBucket(
-                        generation.getMinGeneration(), waitDuration.toMillis(), onFormat));
-    return "is recovered: generation " + format.getGeneration();
-  }
-
-  /** A root that alone went back can reference deleted objects. */
-  private void checkReferences(Loop loop, ObjectStore store) throws UnusableBucketException {
     Format closedFormat =
         FormatOptions.awaitFormat(
             loop,
             (onFormat, onRefused) ->
                 new BucketRecovery(loop, store, onRefused)
-                    .closeBucket(
-                        generation.getMinGeneration(), (format, _) -> onFormat.accept(format)));
+                    .closeBucket(generation.getMinGeneration(), onFormat));
+    int minGeneration =
+        Math.max(generation.getMinGeneration(), checkReferences(loop, store, closedFormat));
+    Format format =
+        FormatOptions.awaitFormat(
+            loop,
+            (onFormat, onRefused) ->
+                new BucketRecovery(loop, store, onRefused)
+                    .reopenBucket(closedFormat, minGeneration, waitDuration.toMillis(), onFormat));
+    return "is recovered: generation " + format.getGeneration();
+  }
+
+  /**
+   * A root that alone went back can reference deleted objects. Returns the lowest generation that
+   * no root has used.
+   */
+  private int checkReferences(Loop loop, ObjectStore store, Format closedFormat)
+      throws UnusableBucketException {
     PrintWriter errorOutput = requireNonNull(command).commandLine().getErr();
     try {
       FutureStore futureStore = new FutureStore(store, loop::execute);
@@ -103,6 +106,7 @@ public final class RecoverCommand extends BucketCommand {
                   "wayline: key listings may omit the keys that "
                       + name
                       + " has lost, because its requests fail"));
+      return check.getMinGeneration();
     } catch (BackupException e) {
       throw new UnusableBucketException(requireNonNull(e.getMessage()));
     }

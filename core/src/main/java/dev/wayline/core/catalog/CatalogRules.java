@@ -14,12 +14,10 @@ final class CatalogRules {
 
   /** Returns the next entry; it is {@code queue} itself if the command changes nothing. */
   static QueueEntry applyCommand(QueueEntry queue, Command command, int maxPartitionCount) {
-    boolean isSenderCurrent = command.getQueue().getVersion() == queue.getVersion();
+    boolean isSenderCurrent =
+        queue.getVersion() > 0 && command.getQueue().getVersion() == queue.getVersion();
     return switch (command.getOperationCase()) {
-      case CREATE_QUEUE ->
-          queue.getVersion() > 0
-              ? queue
-              : configureQueue(queue, QueueSettings.getDefaultInstance(), 1);
+      case CREATE_QUEUE -> createIfAbsent(queue);
       case CONFIGURE_QUEUE -> configureQueue(queue, command.getConfigureQueue(), maxPartitionCount);
       case DELETE_QUEUE ->
           queue.getVersion() == 0
@@ -36,11 +34,11 @@ final class CatalogRules {
               : buildNext(queue.toBuilder().setPauseReason(command.getSetPauseReason()));
       case OPEN_PARTITION ->
           extendIndexLimit(
-              queue.toBuilder().setDeleted(false).build(),
+              createIfAbsent(queue).toBuilder().setDeleted(false).build(),
               command.getOpenPartition(),
               isSenderCurrent || queue.getDeleted());
       case EXTEND_INDEX_LIMIT ->
-          extendIndexLimit(queue, command.getExtendIndexLimit(), isSenderCurrent);
+          extendIndexLimit(createIfAbsent(queue), command.getExtendIndexLimit(), isSenderCurrent);
       case SET_PARTITION_COUNT ->
           isSenderCurrent && !queue.getDeleted()
               ? buildNext(withCount(queue.toBuilder(), command.getSetPartitionCount()))
@@ -75,6 +73,13 @@ final class CatalogRules {
   /** Returns whether {@code command} would turn {@code ordered_by_key} on for stored messages. */
   static boolean ordersBacklog(QueueEntry queue, Command command) {
     return command.getHasQueuedMessages() && !queue.getSettings().getOrderedByKey();
+  }
+
+  /** After the loss of the catalog, a follow-up can reach a partition of a queue that it lacks. */
+  private static QueueEntry createIfAbsent(QueueEntry queue) {
+    return queue.getVersion() > 0
+        ? queue
+        : configureQueue(queue, QueueSettings.getDefaultInstance(), 1);
   }
 
   private static QueueEntry configureQueue(

@@ -31,6 +31,23 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
   /** The API's numbers from about here on name a shard: see {@link #toPublicNumber}. */
   private static final int SHARD_NUMBER_OFFSET = 1 << 30;
 
+  public QueueRoutes {
+    entry = addMissingCounts(entry);
+  }
+
+  /** Release 0.5.0 could store a queue without partition counts, after the loss of its catalog. */
+  private static QueueEntry addMissingCounts(QueueEntry queue) {
+    if (queue.getVersion() == 0 || queue.getInitialPartitionCount() > 0) {
+      return queue;
+    }
+    QueueEntry.Builder repaired =
+        queue.toBuilder()
+            .setInitialPartitionCount(1)
+            .setPartitionCount(Math.max(1, queue.getPartitionCount()));
+    repaired.getSettingsBuilder().setPartitions(Math.max(1, queue.getSettings().getPartitions()));
+    return repaired.build();
+  }
+
   public static QueueRoutes of(Format format, QueueEntry entry) {
     return new QueueRoutes(format, entry, Digests.hashText(entry.getName()));
   }

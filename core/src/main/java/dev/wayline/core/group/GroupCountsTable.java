@@ -42,7 +42,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ public final class GroupCountsTable implements StateMachine {
   private final Set<GroupCounts> changedCounts = new LinkedHashSet<>(0);
   private final Set<PartitionRef> membersToClean = new LinkedHashSet<>(0);
   private Consumer<PartitionRef> cleanupListener = _ -> {};
+  private @Nullable LongFunction<BooleanSupplier> relayTracker;
   private Cancellable cleanupTimer = Cancellable.NONE;
 
   private static final class GroupCounts {
@@ -75,6 +78,9 @@ public final class GroupCountsTable implements StateMachine {
 
     /** Whether a rollback may have lost the group at its group root, and freed its name. */
     boolean predatesRecovery;
+
+    /** Whether the messages that the member had sent at this revision have arrived. */
+    @Nullable BooleanSupplier relayCheck;
 
     GroupCounts(Format format, MemberCounts stored) {
       key = GroupIds.toRowKey(RowKind.MEMBER_COUNTS, stored);
@@ -114,6 +120,11 @@ public final class GroupCountsTable implements StateMachine {
   /** {@code listener} is called regularly for each member with messages to cancel or to redrive. */
   public void setCleanupListener(Consumer<PartitionRef> listener) {
     cleanupListener = listener;
+  }
+
+  /** {@code tracker} returns a check of whether what a source has sent so far has arrived. */
+  public void setRelayTracker(LongFunction<BooleanSupplier> tracker) {
+    relayTracker = tracker;
   }
 
   /** Returns {@code ABSENT} if {@code member} has no count record of {@code group}. */
@@ -300,7 +311,19 @@ public final class GroupCountsTable implements StateMachine {
       reply.setMemberCounts(
           changedCounts.remove(groupCounts) ? saveRevision(groupCounts) : putRow(groupCounts));
     }
+    if (call.getCommand().getChecksOutbox()) {
+      reply.setHasRelayedMessages(groupCounts == null || hasRelayedMessages(groupCounts));
+    }
     root.confirmReply(call, reply.build());
+  }
+
+  /** Each follow-up or move of the group changes the count record, and so starts a new check. */
+  private boolean hasRelayedMessages(GroupCounts groupCounts) {
+    if (groupCounts.relayCheck == null) {
+      groupCounts.relayCheck =
+          requireNonNull(relayTracker).apply(groupCounts.state.getMember().getHigh());
+    }
+    return groupCounts.relayCheck.getAsBoolean();
   }
 
   @Override
@@ -479,6 +502,7 @@ public final class GroupCountsTable implements StateMachine {
 
   private MemberCounts saveRevision(GroupCounts groupCounts) {
     tryAddMemberName(groupCounts.state);
+    groupCounts.relayCheck = null;
     groupCounts.state.setRevision(
         Math.max(groupCounts.state.getRevision(), root.getNumberFloor()) + 1);
     MemberCounts saved = putRow(groupCounts);

@@ -67,7 +67,7 @@ public final class GroupIds {
     return kind.toKey().withDigest(hashName(group));
   }
 
-  static RowKey toRowKey(RowKind kind, MemberCountsOrBuilder memberCounts) {
+  public static RowKey toRowKey(RowKind kind, MemberCountsOrBuilder memberCounts) {
     return toRowKey(kind, memberCounts.getGroup())
         .withDigest(getDigest(memberCounts.getMember()))
         .withInt(memberCounts.getMember().getIndex());

@@ -32,9 +32,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group in its group root, from its creation until every member has dropped its count record. A
@@ -47,6 +49,8 @@ final class GroupMachine {
   /** A report postpones the idle deadline only in these steps, so the row rarely changes. */
   private static final long DEADLINE_STEP_MILLIS = 3_600_000;
 
+  private static final long LOSS_CHECK_INTERVAL_MILLIS = 2000;
+
   private final Context context;
   private final Root root;
   private final RowKey key;
@@ -54,6 +58,10 @@ final class GroupMachine {
   private Deque<Call> waitingCalls = new ArrayDeque<>(0);
   private GroupRules.Summary summary = GroupRules.Summary.EMPTY;
   private boolean isInRound;
+  private boolean isLossCheckDelayed;
+
+  /** The counts with which a round has found none of the group's messages in an outbox. */
+  private GroupRules.@Nullable Summary relayedSummary;
 
   /**
    * What the groups of one root share.
@@ -123,9 +131,13 @@ final class GroupMachine {
 
   /** No count can prove that a rollback has lost none of the group's enqueues or members. */
   void failIfRecovered() {
-    if (!getGroup().hasFinalCounts()
-        && getGroup().getRecoveryGeneration() != root.getFormat().getRecoveryGeneration()) {
+    if (!getGroup().hasFinalCounts() && GroupRules.predatesRecovery(getGroup(), root.getFormat())) {
       recordFailure(GroupRules.LOSS_REASON);
+      if (countsByKey.values().stream()
+          .anyMatch(counts -> GroupRules.predatesRecovery(counts, root.getNumberFloor()))) {
+        // A lost member reports nothing, so only a round finds that its messages are gone.
+        putGroup(getGroup().toBuilder().setIsAnnounced(false).build());
+      }
     }
   }
 
@@ -233,7 +245,7 @@ final class GroupMachine {
 
   void startRoundIfNeeded() {
     Group announced = getGroup();
-    if (isInRound || (waitingCalls.isEmpty() && !GroupRules.needsRound(announced, summary))) {
+    if (isInRound || (waitingCalls.isEmpty() && !needsRound(announced))) {
       return;
     }
     isInRound = true;
@@ -247,16 +259,39 @@ final class GroupMachine {
     }
   }
 
+  private boolean needsRound(Group group) {
+    return GroupRules.needsRound(group, summary)
+        || (!isLossCheckDelayed
+            && GroupRules.mayAwaitLostMessages(group, summary, root.getFormat()));
+  }
+
   private void runRound(Group announced, Deque<Call> calls) {
     GroupRules.Summary before = summary;
+    boolean checksOutboxes = GroupRules.mayAwaitLostMessages(announced, before, root.getFormat());
+    boolean hasNoneInTransit = checksOutboxes && before.equals(relayedSummary);
+    AtomicBoolean hasRelayedAll = new AtomicBoolean(true);
     Pipeline.runSteps(
         countsByKey.values().stream()
             .map(memberCounts -> createCounts(announced, memberCounts.getMember()))
             .toList(),
         ROUND_CONCURRENCY,
-        (memberCounts, onDone) -> syncMember(memberCounts, 0, onDone),
+        (memberCounts, onDone) ->
+            syncMember(
+                Command.newBuilder()
+                    .setSyncCounts(memberCounts)
+                    .setChecksOutbox(checksOutboxes)
+                    .build(),
+                0,
+                reply -> {
+                  hasRelayedAll.compareAndSet(true, reply.getHasRelayedMessages());
+                  onDone.run();
+                }),
         () -> {
-          switch (GroupRules.decideRound(announced, before, getGroup(), summary)) {
+          if (checksOutboxes) {
+            recordOutboxCheck(before, hasRelayedAll.get());
+          }
+          switch (GroupRules.decideRound(
+              announced, before, getGroup(), summary, hasNoneInTransit)) {
             case GroupRules.Continue(Group next) -> {
               if (!next.equals(getGroup())) {
                 putGroup(next);
@@ -277,15 +312,35 @@ final class GroupMachine {
         });
   }
 
-  private void syncMember(MemberCounts announced, int failureCount, Runnable onDone) {
+  /** A message can arrive at a member after its reply, so only the next round can end the group. */
+  private void recordOutboxCheck(GroupRules.Summary before, boolean hasRelayedAll) {
+    if (hasRelayedAll) {
+      relayedSummary = before;
+    } else if (!isLossCheckDelayed) {
+      isLossCheckDelayed = true;
+      root.getScope()
+          .scheduleTask(
+              LOSS_CHECK_INTERVAL_MILLIS,
+              () -> {
+                isLossCheckDelayed = false;
+                // An archived group has no row.
+                if (root.getTable().getResident(key) != null) {
+                  startRoundIfNeeded();
+                }
+              });
+    }
+  }
+
+  private void syncMember(Command command, int failureCount, Consumer<Reply> onReply) {
+    MemberCounts announced = command.getSyncCounts();
     context.sender.sendCommand(
         GroupIds.getRoot(root.getFormat(), announced.getMember()),
-        Command.newBuilder().setSyncCounts(announced),
+        command.toBuilder(),
         root.getScope()
             .guardCallback(
                 reply -> {
                   if (reply.hasFailure()) {
-                    retryLater(failureCount, () -> syncMember(announced, failureCount + 1, onDone));
+                    retryLater(failureCount, () -> syncMember(command, failureCount + 1, onReply));
                     return;
                   }
                   if (reply.hasMemberCounts()) {
@@ -293,7 +348,7 @@ final class GroupMachine {
                   } else {
                     recordMissingCounts(announced);
                   }
-                  onDone.run();
+                  onReply.accept(reply);
                 }));
   }
 

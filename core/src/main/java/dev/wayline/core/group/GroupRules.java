@@ -77,6 +77,22 @@ public final class GroupRules {
         : totals;
   }
 
+  /**
+   * Returns {@code kept} with the counts of {@code retired}, whose partition has no message. A
+   * record with another nonce belongs to another group of that name, and adds nothing.
+   */
+  public static MemberCounts mergeCounts(MemberCounts kept, MemberCounts retired) {
+    if (kept.getNonce() != retired.getNonce()) {
+      return kept;
+    }
+    return kept.toBuilder()
+        .setCounts(Summary.EMPTY.replaceCounts(null, kept).replaceCounts(null, retired).counts)
+        .setPhase(mergePhases(kept.getPhase(), retired.getPhase()))
+        .setRevision(Math.max(kept.getRevision(), retired.getRevision()))
+        .setRemovalReason((kept.getRemovalReason().isEmpty() ? retired : kept).getRemovalReason())
+        .build();
+  }
+
   /** What follows a round. */
   sealed interface Decision {}
 
@@ -118,20 +134,39 @@ public final class GroupRules {
   }
 
   /**
+   * Returns whether the group waits only for messages in transit, which a recovery may have lost
+   * with their destination.
+   */
+  static boolean mayAwaitLostMessages(Group group, Summary summary, Format format) {
+    return group.getPhase() != GroupPhase.OPEN
+        && !group.hasFinalCounts()
+        && (predatesRecovery(group, format) || group.getReason().equals(LOSS_REASON))
+        && hasOnlyMessagesInTransit(summary)
+        && !isEmpty(summary);
+  }
+
+  static boolean predatesRecovery(Group group, Format format) {
+    return group.getRecoveryGeneration() != format.getRecoveryGeneration();
+  }
+
+  /**
    * Reports arrive in any order, so a follow-up can be reported as done before it is reported as
    * added, and their sum proves nothing. But if no count record has changed in a round, each member
    * had exactly that count record when the round started.
    *
    * @param announced the group's row when the round started
+   * @param hasNoneInTransit whether an earlier round has found the counts of {@code before}, and no
+   *     message of the group in any outbox. A message that is still missing is then lost.
    */
-  static Decision decideRound(Group announced, Summary before, Group group, Summary after) {
+  static Decision decideRound(
+      Group announced, Summary before, Group group, Summary after, boolean hasNoneInTransit) {
     if (announced.hasFinalCounts()) {
       return new Archive();
     }
     if (maySendCancelFollowUps(announced, after)) {
       return new SendCancelFollowUps();
     }
-    if (mayEnd(announced, before) && before.equals(after)) {
+    if ((mayEnd(announced, before) || hasNoneInTransit) && before.equals(after)) {
       return new End();
     }
     boolean isAnnounced =
@@ -159,7 +194,7 @@ public final class GroupRules {
   static Group endGroup(Group group, Summary summary, boolean canStoreFailure) {
     Group.Builder ended =
         group.toBuilder()
-            .setFinalCounts(summary.counts)
+            .setFinalCounts(countMissingAsRemoved(summary.counts))
             .setIsAnnounced(false)
             .clearHeldGroups()
             .clearHasFailureBatches()
@@ -168,6 +203,12 @@ public final class GroupRules {
       ended.setPhase(GroupPhase.CANCELLED).setHasFailed(canStoreFailure);
     }
     return ended.build();
+  }
+
+  private static GroupTotals countMissingAsRemoved(GroupTotals counts) {
+    return counts.toBuilder()
+        .setRemovedCount(counts.getRemovedCount() + Math.max(0, countUnfinished(counts)))
+        .build();
   }
 
   /** Returns whether the end of {@code group} sends a part of its payload. */

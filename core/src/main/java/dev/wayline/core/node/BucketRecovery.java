@@ -15,7 +15,7 @@ import dev.wayline.core.rollback.ServerFence;
 import dev.wayline.core.rollback.StoredAlarm;
 import dev.wayline.core.runtime.NumberFloors;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntConsumer;
 
 /**
  * Puts a bucket that was rolled back or copied in service again. It stores an alarm, fences the
@@ -25,6 +25,9 @@ import java.util.function.ObjIntConsumer;
 public final class BucketRecovery {
   /** It keeps the floors below 2^53, which JSON readers represent exactly. */
   public static final int MAX_GENERATION = 8191;
+
+  public static final String SUPERSEDED_MESSAGE =
+      "Another `wayline recover` has finished since this one started, so this one has stopped";
 
   /**
    * That release knows no rollback marker, so only a starting server can find and fence its
@@ -57,32 +60,52 @@ public final class BucketRecovery {
     this.newBucketId = loop.getRandom().nextLong();
   }
 
-  /** Keeps the bucket out of service for {@code waitMillis} before it raises the generation. */
-  public void recoverBucket(int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
-    closeBucket(
-        minGeneration,
-        (format, generation) ->
-            loop.schedule(waitMillis, () -> raiseGeneration(format, generation, onRecovered)));
+  /** Takes the bucket out of service, and reports its format for {@link #reopenBucket}. */
+  public void closeBucket(int minGeneration, Consumer<Format> onClosed) {
+    bucket.confirmFormat(format -> raiseAlarm(format, minGeneration, _ -> onClosed.accept(format)));
   }
 
-  /** Takes the bucket out of service, and reports its format and the generation that may serve. */
-  public void closeBucket(int minGeneration, ObjIntConsumer<Format> onClosed) {
+  /**
+   * Keeps the bucket out of service for {@code waitMillis}, and then raises its generation. It
+   * refuses if another recovery has replaced {@code closed}, whose servers it would stop.
+   */
+  public void reopenBucket(
+      Format closed, int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
     bucket.confirmFormat(
         format -> {
-          int nextGeneration = Math.max(minGeneration, format.getGeneration() + 1);
-          if (nextGeneration > MAX_GENERATION) {
-            onRefused.accept("The bucket has used all of its " + MAX_GENERATION + " generations");
+          if (format.getBucketId() != closed.getBucketId()) {
+            onRefused.accept(SUPERSEDED_MESSAGE);
             return;
           }
-          alarm.raiseAlarm(
-              nextGeneration,
-              generation -> {
-                if (OldFormats.isFormat1(format)) {
-                  onRefused.accept(LEGACY_MESSAGE);
-                } else {
-                  fence.fenceServers(() -> onClosed.accept(format, generation));
-                }
-              });
+          raiseAlarm(
+              format,
+              minGeneration,
+              generation ->
+                  loop.schedule(
+                      waitMillis, () -> raiseGeneration(format, generation, onRecovered)));
+        });
+  }
+
+  /** Runs both steps, for a bucket whose roots need no check between them. */
+  public void recoverBucket(int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
+    bucket.confirmFormat(format -> reopenBucket(format, minGeneration, waitMillis, onRecovered));
+  }
+
+  /** Reports the generation that may serve, once the servers are fenced. */
+  private void raiseAlarm(Format format, int minGeneration, IntConsumer onFenced) {
+    int nextGeneration = Math.max(minGeneration, format.getGeneration() + 1);
+    if (nextGeneration > MAX_GENERATION) {
+      onRefused.accept("The bucket has used all of its " + MAX_GENERATION + " generations");
+      return;
+    }
+    alarm.raiseAlarm(
+        nextGeneration,
+        generation -> {
+          if (OldFormats.isFormat1(format)) {
+            onRefused.accept(LEGACY_MESSAGE);
+          } else {
+            fence.fenceServers(() -> onFenced.accept(generation));
+          }
         });
   }
 
@@ -107,12 +130,26 @@ public final class BucketRecovery {
         stored -> {
           if (stored.getBucketId() == newBucketId) {
             onRecovered.accept(stored);
-          } else if (stored.getGeneration() < generation) {
+          } else if (stored.getBucketId() == format.getBucketId()) {
             // The read is stale, or a starting server has changed the tag.
             Backoff.scheduleRetry(
                 loop, ++conflictCount, () -> raiseGeneration(stored, generation, onRecovered));
           } else {
-            recoverBucket(generation, 0, onRecovered);
+            resolveConflict(format, generation, onRecovered);
+          }
+        });
+  }
+
+  /** Another bucket ID is that of a later recovery, unless its read was stale. */
+  private void resolveConflict(Format closed, int generation, Consumer<Format> onRecovered) {
+    bucket.confirmFormat(
+        stored -> {
+          if (stored.getBucketId() == newBucketId) {
+            onRecovered.accept(stored);
+          } else if (stored.getBucketId() == closed.getBucketId()) {
+            raiseGeneration(stored, generation, onRecovered);
+          } else {
+            onRefused.accept(SUPERSEDED_MESSAGE);
           }
         });
   }

@@ -91,6 +91,7 @@ public final class Partitions implements StateMachine {
     outbox.resendAll();
     root.getScope()
         .addCloseListener(() -> machines.values().forEach(PartitionMachine::onRootClosed));
+    groupCountsTable.setRelayTracker(outbox::trackPresentParts);
     groupCountsTable.setCleanupListener(
         member -> loadMachine(GroupIds.getDigest(member), PartitionMachine::startJobs, _ -> {}));
   }

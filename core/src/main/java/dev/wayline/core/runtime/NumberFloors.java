@@ -43,6 +43,11 @@ public final class NumberFloors {
     return (long) generation << GENERATION_SHIFT;
   }
 
+  /** Returns the generation that has issued {@code number}. */
+  public static int getGeneration(long number) {
+    return (int) (number >>> GENERATION_SHIFT);
+  }
+
   private static long getGenerationStart(Format format) {
     return getGenerationStart(format.getGeneration());
   }

@@ -74,7 +74,7 @@ final class GroupRulesTest {
     reportCounts("c");
 
     assertThat(GroupRules.isEmpty(summary)).isTrue();
-    assertThat(GroupRules.decideRound(group, before, group, summary))
+    assertThat(GroupRules.decideRound(group, before, group, summary, false))
         .isInstanceOf(GroupRules.Continue.class);
   }
 
@@ -110,7 +110,7 @@ final class GroupRulesTest {
     runRound(() -> group = GroupRules.raisePhase(group, GroupPhase.CANCELLED));
 
     assertStatus("cancelled", 0, 0, 0);
-    assertThat(GroupRules.decideRound(group, summary, group, summary))
+    assertThat(GroupRules.decideRound(group, summary, group, summary, false))
         .isEqualTo(new GroupRules.Archive());
   }
 
@@ -159,7 +159,7 @@ final class GroupRulesTest {
     concurrentStep.run();
     allCounts.keySet().forEach(this::reportCounts);
     group =
-        GroupRules.decideRound(announced, before, group, summary)
+        GroupRules.decideRound(announced, before, group, summary, false)
                 instanceof GroupRules.Continue(Group next)
             ? next
             : GroupRules.endGroup(group, summary, /* canStoreFailure= */ true);

@@ -69,11 +69,23 @@ final class RestoreGenerationTest {
   }
 
   @Test
-  void alarmOfTheOriginalRaisesTheGeneration() {
+  void bucketWithAnAlarmIsBackedUpOnlyAfterARecovery() {
     stopped.bucket.objects.put(ObjectNames.ALARM, ALARM);
-    stopped.backUp();
 
-    assertThat(stopped.restore(0).getGeneration()).isGreaterThanOrEqualTo(7);
+    assertThatThrownBy(stopped::backUp).hasMessageContaining("wayline recover");
+    StoppedBucket recovered = new OperatorScript(scripted).recoverBucket(stopped);
+    recovered.backup.objects.putAll(stopped.backup.objects);
+    recovered.backUp();
+
+    assertThat(recovered.restore(0).getGeneration()).isGreaterThan(7);
+  }
+
+  @Test
+  void bucketWithADamagedAlarmIsNotBackedUp() {
+    stopped.bucket.objects.put(ObjectNames.ALARM, ByteString.copyFromUtf8("damaged"));
+    stopped.bucket.staleObjects.putAll(stopped.bucket.objects);
+
+    assertThatThrownBy(stopped::backUp).hasMessageContaining("wayline recover");
   }
 
   @Test

@@ -84,7 +84,8 @@ final class FollowUpRouter {
     }
     return routes.withEntry(
         routes.entry().toBuilder()
-            .setPartitionCount(batch.getPartitionCount())
+            // Release 0.5.0 could store 0: see QueueRoutes.
+            .setPartitionCount(Math.max(1, batch.getPartitionCount()))
             .setRootPartitionCount(
                 batch.hasRootPartitionCount()
                     ? batch.getRootPartitionCount()

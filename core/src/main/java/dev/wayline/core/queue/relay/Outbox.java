@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * The follow-ups of a root's completed tasks. Those for a partition in the same root are added to
@@ -45,6 +46,9 @@ public final class Outbox {
   private List<OutgoingPart> uncommittedParts = new ArrayList<>();
   private long lastNumber;
 
+  /** The parts up to this number have been passed to {@code sender}. */
+  private long committedNumber;
+
   /** Creates an outbox that first offers the batches for this root to {@code localPartitions}. */
   public Outbox(
       RootView root,
@@ -58,6 +62,7 @@ public final class Outbox {
     sender = new RelaySender(root, directory, rows, this::removePart);
     Entry counter = root.getTable().getResident(COUNTER_KEY);
     lastNumber = Math.max(root.getNumberFloor(), counter == null ? 0 : counter.getOutgoingNumber());
+    committedNumber = lastNumber;
   }
 
   /** Must precede any new part. */
@@ -77,6 +82,18 @@ public final class Outbox {
   public long countOutgoing(long sourceQueue) {
     storeOpenParts();
     return messageCountsBySource.getOrDefault(sourceQueue, 0L);
+  }
+
+  /**
+   * Returns a check of whether the present follow-ups and moves of {@code source} have arrived.
+   * Later ones do not count, since a busy queue always has some in transit.
+   */
+  public BooleanSupplier trackPresentParts(long source) {
+    storeOpenParts();
+    long maxNumber = lastNumber;
+    Predicate<OutgoingPart> isTracked =
+        part -> part.number <= maxNumber && part.header.getSourceQueue() == source;
+    return () -> committedNumber >= maxNumber && !sender.hasPart(isTracked);
   }
 
   public void addFollowUps(long sourceQueue, ByteString followUps) {
@@ -136,7 +153,11 @@ public final class Outbox {
       uncommittedParts = new ArrayList<>();
       root.getTable()
           .putResident(COUNTER_KEY, Entry.newBuilder().setOutgoingNumber(lastNumber).build());
-      effects.afterCommit(() -> sender.relayCommitted(parts));
+      effects.afterCommit(
+          () -> {
+            committedNumber = parts.getLast().number;
+            sender.relayCommitted(parts);
+          });
     }
   }
 

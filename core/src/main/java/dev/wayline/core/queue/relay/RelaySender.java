@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Sends the committed parts of an {@link Outbox} until their destinations have confirmed them. */
 final class RelaySender {
@@ -56,6 +57,10 @@ final class RelaySender {
 
   boolean isIdle() {
     return queues.isEmpty();
+  }
+
+  boolean hasPart(Predicate<OutgoingPart> isMatch) {
+    return queues.values().stream().anyMatch(queue -> queue.hasPart(isMatch));
   }
 
   /**
