@@ -9,6 +9,7 @@ import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TransferGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,14 @@ record ChunkLoader(Storage storage, ChunkCache cache, AdmissionQueue waiters) {
   /** What the state pointer says of a chunk. */
   record ChunkPointer(String name, int maxBytes, int crc32c) {}
 
-  /** Fetches a chunk unless it is shared, or returns false for lack of memory. */
-  boolean tryLoadChunk(ChunkPointer chunk, boolean isReadAhead) {
+  /**
+   * Fetches a chunk unless it is shared. Returns false for lack of memory, or if a read-ahead would
+   * delay other reads.
+   */
+  boolean tryLoadChunk(ChunkPointer chunk, TransferGroup transfers, boolean isReadAhead) {
+    if (isReadAhead && !storage.store().hasIdleReadCapacity(chunk.name)) {
+      return false;
+    }
     long nowMillis = storage.loop().getMonotonicMillis();
     Admission admission = cache.admitChunk(chunk.name, chunk.maxBytes, isReadAhead, nowMillis);
     if (admission == Admission.MUST_FETCH) {
@@ -31,6 +38,7 @@ record ChunkLoader(Storage storage, ChunkCache cache, AdmissionQueue waiters) {
               chunk.name,
               null,
               chunk.maxBytes,
+              transfers,
               body -> verifyChunk(chunk, body),
               data -> finishFetch(chunk, data, null),
               failure -> finishFetch(chunk, null, failure));

@@ -2,10 +2,12 @@ package dev.wayline.core.frontend;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.admission.AdmissionClass;
 import dev.wayline.core.frontend.ChunkLoader.ChunkPointer;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.TransferGroup;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service.DownloadSink;
 import dev.wayline.core.proto.Reply;
@@ -15,11 +17,12 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a value from the {@link ChunkCache} to a sink, reading a few chunks ahead while memory is
- * free. No byte leaves before it is verified.
+ * Streams a value from the {@link ChunkCache} to a sink, reading a few chunks ahead while memory
+ * and the link to the store are free. No byte leaves before it is verified.
  */
 final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private static final int WINDOW_CHUNK_COUNT = 4;
+  private static final long REFETCH_DELAY_MILLIS = 100;
 
   private final ChunkLoader loader;
   private final BlobPin holder;
@@ -31,6 +34,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private final Deque<ChunkPointer> window = new ArrayDeque<>(WINDOW_CHUNK_COUNT);
 
   private Reply pointer = Reply.getDefaultInstance();
+  private TransferGroup transfers = TransferGroup.createForCall();
   private Cancellable memoryWait = Cancellable.NONE;
   private int nextChunkIndex;
   private int chunkOffset;
@@ -58,6 +62,9 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
       if (reply.hasBlob()) {
         holder.pinBlob(reply.getBlob().getNonce());
       }
+      if (reply.getBlob().getChunkCrc32CCount() > 1) {
+        transfers = TransferGroup.createForStream();
+      }
       isRecheckingChunk = tryAddDamagedChunk();
       if (!isRecheckingChunk) {
         fillWindow();
@@ -76,7 +83,18 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
 
   @Override
   public void onFetched(@Nullable Failure failure) {
-    loader.storage().loop().execute(failure == null ? this::advanceRead : () -> failRead(failure));
+    loader.storage().loop().execute(() -> handleFetch(failure));
+  }
+
+  private void handleFetch(@Nullable Failure failure) {
+    if (failure == null) {
+      advanceRead();
+    } else if (hasSentHeader && failure.getCode() == FailureCode.OVERLOADED) {
+      // The refusal of a new reader that shares the chunk must not end this one.
+      loader.storage().loop().schedule(REFETCH_DELAY_MILLIS, this::advanceRead);
+    } else {
+      failRead(failure);
+    }
   }
 
   private void advanceRead() {
@@ -110,6 +128,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private void sendSlice(ByteString chunk) {
     if (!hasSentHeader) {
       hasSentHeader = true;
+      transfers = TransferGroup.createAdmitted();
       sink.onHeader(pointer.getState().toBuilder().clearData().build());
     }
     int sliceBytes = Math.min(chunk.size() - chunkOffset, sink.getMaxDataBytes());
@@ -176,7 +195,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   }
 
   private boolean tryLoadCurrentChunk() {
-    if (!window.isEmpty() && !loader.tryLoadChunk(window.getFirst(), false)) {
+    if (!window.isEmpty() && !loader.tryLoadChunk(window.getFirst(), transfers, false)) {
       return false;
     }
     isWaitingForMemory = false;
@@ -186,7 +205,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
 
   private void readAhead() {
     for (ChunkPointer chunk : window) {
-      if (!loader.waiters().isEmpty() || !loader.tryLoadChunk(chunk, true)) {
+      if (!loader.waiters().isEmpty() || !loader.tryLoadChunk(chunk, transfers, true)) {
         return;
       }
     }

@@ -12,6 +12,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TransferGroup;
 import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.TransferMemory;
@@ -30,7 +31,8 @@ import java.util.function.LongConsumer;
  * memory; a larger one is written as chunks, a few at a time.
  *
  * <p>A stream reserves one chunk of memory as its bytes arrive, or is refused. It can then always
- * finish, and reserves more chunks only while memory is plentiful.
+ * finish, and reserves more chunks only while memory is plentiful. It writes several chunks at a
+ * time only while the link to the store has idle capacity.
  */
 final class ValueWriter implements Service.Upload {
   private static final int MAX_CHUNK_COUNT = 5;
@@ -45,6 +47,7 @@ final class ValueWriter implements Service.Upload {
   private final Blob.Builder blob;
   private final MemoryPool.Reservation reservation;
   private final Queue<Runnable> readyListeners = new ArrayDeque<>(0);
+  private TransferGroup transfers = TransferGroup.createForStream();
   private ByteString buffered = ByteString.EMPTY;
   private final long maxInlineBytes;
   private long byteCount;
@@ -183,8 +186,11 @@ final class ValueWriter implements Service.Upload {
     }
   }
 
-  /** Returns whether there is memory for one chunk besides those in flight. */
+  /** Returns whether there is memory and bandwidth for one chunk besides those in flight. */
   private boolean tryReserveChunk() {
+    if (inFlightCount > 0 && !storage.store().hasIdleWriteCapacity(getNextChunkName())) {
+      return false;
+    }
     if (inFlightCount == reservedChunkCount
         && reservedChunkCount < MAX_CHUNK_COUNT
         && reservation.tryGrowTo(
@@ -194,10 +200,17 @@ final class ValueWriter implements Service.Upload {
     return inFlightCount < reservedChunkCount;
   }
 
+  private String getNextChunkName() {
+    return ObjectNames.getChunkName(root, key, blob.build(), blob.getChunkCrc32CCount());
+  }
+
   private void writeChunk(int size) {
+    if (size == byteCount && isInputComplete) {
+      transfers = TransferGroup.createForCall();
+    }
     ByteString chunk = buffered.substring(0, size);
     buffered = buffered.substring(size);
-    String name = ObjectNames.getChunkName(root, key, blob.build(), blob.getChunkCrc32CCount());
+    String name = getNextChunkName();
     blob.addChunkCrc32C(Digests.computeCrc32c(chunk));
     inFlightCount++;
     Runnable onWritten =
@@ -210,6 +223,7 @@ final class ValueWriter implements Service.Upload {
         .putData(
             name,
             Envelope.encodeObject(Envelope.Kind.CHUNK, List.of(chunk)),
+            transfers,
             onWritten,
             failure -> {
               finishChunk();

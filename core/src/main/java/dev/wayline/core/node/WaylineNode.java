@@ -27,6 +27,7 @@ import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TransferWindows;
 import dev.wayline.core.policy.PolicyCache;
 import dev.wayline.core.policy.PolicyWatcher;
 import dev.wayline.core.port.Cancellable;
@@ -128,6 +129,7 @@ public final class WaylineNode implements Node {
     ServerStalls stalls = new ServerStalls();
     StateMemory stateMemory = new StateMemory(config.limits().stateBytes());
     FeatureLevel featureLevel = new FeatureLevel(maxFeatureLevel);
+    TransferWindows transferWindows = new TransferWindows();
     // The last third is for blocks of rows.
     long payloadCacheBytes = config.cacheBytes() * 2 / 3 / controlIndex;
     for (LoopResources loop : resources) {
@@ -143,6 +145,7 @@ public final class WaylineNode implements Node {
               stateMemory,
               featureLevel,
               rollbackDetector,
+              transferWindows,
               payloadCacheBytes));
       services.add(new LoopService());
     }

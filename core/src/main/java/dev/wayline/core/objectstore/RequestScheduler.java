@@ -21,6 +21,9 @@ final class RequestScheduler {
   /** Larger requests have their own queues and byte limit, so they block no small one. */
   private static final int MAX_SMALL_BYTES = 1 << 20;
 
+  /** Small requests, small transfers, which may wait for their window, and large requests. */
+  private static final int SIZE_CLASS_COUNT = 3;
+
   /** About 8 MB, without the bodies of writes. */
   private static final int MAX_QUEUED_COUNT = 16_384;
 
@@ -39,16 +42,16 @@ final class RequestScheduler {
   private final PrefixMonitor monitor;
   private final boolean isShared;
 
-  /** A queue of small and one of large requests for each priority, the highest first. */
+  /** A queue of each size class for each priority, the highest first. */
   private final List<SequencedSet<Request>> queues =
       Stream.<SequencedSet<Request>>generate(LinkedHashSet::new)
-          .limit(2L * Priority.COUNT)
+          .limit((long) SIZE_CLASS_COUNT * Priority.COUNT)
           .toList();
 
   private int queuedCount;
   private long queuedBytes;
   private int inFlightCount;
-  private final long[] inFlightBytesBySizeClass = new long[2];
+  private final long[] inFlightBytesBySizeClass = new long[SIZE_CLASS_COUNT];
   private double sendTokens = Double.POSITIVE_INFINITY;
   private double hedgeTokens = MAX_HEDGE_TOKENS;
   private long refillMillis;
@@ -62,6 +65,9 @@ final class RequestScheduler {
     abstract Priority getPriority();
 
     abstract int getByteCount();
+
+    /** Returns whether its attempts also pass a {@link TransferWindow}. */
+    abstract boolean isTransfer();
 
     abstract void sendAttempt();
   }
@@ -105,8 +111,7 @@ final class RequestScheduler {
   }
 
   void recordResult(Request request, @Nullable Failed failure, long sentMillis) {
-    inFlightCount--;
-    inFlightBytesBySizeClass[getSizeClass(request)] -= request.getByteCount();
+    removeInFlight(request);
     if (failure == null) {
       hedgeTokens += HEDGES_PER_REQUEST;
     }
@@ -117,6 +122,17 @@ final class RequestScheduler {
       controller.recordResult(failure, sentMillis, loop.getMonotonicMillis());
     }
     drainQueues();
+  }
+
+  /** Ends an attempt that had its turn here, but never reached the store. */
+  void recordWithdrawal(Request request) {
+    removeInFlight(request);
+    drainQueues();
+  }
+
+  /** Returns whether a further large request would start at once. */
+  boolean hasCapacityForLargeRequest() {
+    return queuedCount == 0 && inFlightBytesBySizeClass[SIZE_CLASS_COUNT - 1] < MAX_IN_FLIGHT_BYTES;
   }
 
   boolean tryAcquireHedge() {
@@ -151,7 +167,7 @@ final class RequestScheduler {
   }
 
   private SequencedSet<Request> getQueue(Request request) {
-    return queues.get(2 * request.getPriority().rank + getSizeClass(request));
+    return queues.get(SIZE_CLASS_COUNT * request.getPriority().rank + getSizeClass(request));
   }
 
   private void drainQueues() {
@@ -174,6 +190,11 @@ final class RequestScheduler {
     inFlightBytesBySizeClass[getSizeClass(request)] += request.getByteCount();
     controller.recordSend();
     request.sendAttempt();
+  }
+
+  private void removeInFlight(Request request) {
+    inFlightCount--;
+    inFlightBytesBySizeClass[getSizeClass(request)] -= request.getByteCount();
   }
 
   private boolean hasCapacity(Request request) {
@@ -213,6 +234,9 @@ final class RequestScheduler {
   }
 
   private static int getSizeClass(Request request) {
-    return request.getByteCount() > MAX_SMALL_BYTES ? 1 : 0;
+    if (request.getByteCount() > MAX_SMALL_BYTES) {
+      return SIZE_CLASS_COUNT - 1;
+    }
+    return request.isTransfer() ? 1 : 0;
   }
 }

@@ -36,8 +36,9 @@ public record Storage(
       StateMemory stateMemory,
       FeatureLevel featureLevel,
       StoreGuard guard,
+      TransferWindows windows,
       long cacheBytes) {
-    StoreClient store = new StoreClient(loop, objectStore, counters, guard);
+    StoreClient store = new StoreClient(loop, objectStore, counters, guard, windows);
     return new Storage(
         loop,
         config,

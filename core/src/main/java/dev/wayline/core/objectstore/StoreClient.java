@@ -49,6 +49,7 @@ public final class StoreClient {
   private final RequestContext context;
   private final PrefixSchedulers reads;
   private final PrefixSchedulers writes;
+  private final TransferWindows windows;
   private final LatencyEstimator readLatency = new LatencyEstimator();
   private final LatencyEstimator writeLatency = new LatencyEstimator();
 
@@ -58,7 +59,14 @@ public final class StoreClient {
     T decodeBody(ByteString body) throws CorruptObjectException;
   }
 
+  /** Creates the only client of its process. */
   public StoreClient(Loop loop, ObjectStore store, Counters counters, StoreGuard guard) {
+    this(loop, store, counters, guard, new TransferWindows());
+  }
+
+  StoreClient(
+      Loop loop, ObjectStore store, Counters counters, StoreGuard guard, TransferWindows windows) {
+    this.windows = windows;
     this.guard = guard;
     this.context = new RequestContext(loop, counters, guard);
     this.loop = loop;
@@ -103,6 +111,23 @@ public final class StoreClient {
     return writes.getShared().isPacing();
   }
 
+  /** Returns whether a large write of {@code name} would delay no other. */
+  public boolean hasIdleWriteCapacity(String name) {
+    return writes.selectScheduler(name).hasCapacityForLargeRequest()
+        && getWindow(name, /* isWrite= */ true).hasCapacity();
+  }
+
+  /** Returns whether so many bytes wait for the link that no more should be added to a root. */
+  public boolean hasWriteBacklog(String name) {
+    return getWindow(name, /* isWrite= */ true).isBacklogged();
+  }
+
+  /** Returns whether a large read of {@code name} would delay no other. */
+  public boolean hasIdleReadCapacity(String name) {
+    return reads.selectScheduler(name).hasCapacityForLargeRequest()
+        && getWindow(name, /* isWrite= */ false).hasCapacity();
+  }
+
   /** Returns how long a write that serves many calls should wait for more of them. */
   public long getBatchDelayMillis() {
     return writes.getShared().isPacing() ? PACED_BATCH_DELAY_MILLIS : 0;
@@ -138,7 +163,9 @@ public final class StoreClient {
       Precondition precondition,
       Priority priority,
       Handler<PutResult> handler) {
-    return startRequest(createWrite(name, body, precondition), priority, handler);
+    StoreRequest<PutResult> request = createCommit(name, body, precondition, priority, handler);
+    request.submitAttempt();
+    return request;
   }
 
   /**
@@ -154,8 +181,7 @@ public final class StoreClient {
       OptionalLong baseWriteMillis,
       Priority priority,
       Handler<PutResult> handler) {
-    var request =
-        new StoreRequest<>(context, createWrite(name, body, precondition), priority, handler);
+    StoreRequest<PutResult> request = createCommit(name, body, precondition, priority, handler);
     request.setBaseWriteMillis(baseWriteMillis);
     request.submitAttempt();
     return request;
@@ -212,9 +238,14 @@ public final class StoreClient {
 
   /** Writes an immutable object. Its name is unique, so the write needs no precondition. */
   public void putData(
-      String name, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
+      String name,
+      ByteString body,
+      TransferGroup group,
+      Runnable onWritten,
+      Consumer<Failure> onFailure) {
     RequestScheduler scheduler = writes.selectScheduler(name);
-    if (scheduler.isFull() || scheduler.getQueuedBytes() > MAX_QUEUED_WRITE_BYTES) {
+    if (scheduler.isFull()
+        || (!group.isAdmitted() && scheduler.getQueuedBytes() > MAX_QUEUED_WRITE_BYTES)) {
       reportOverload(onFailure);
       return;
     }
@@ -234,7 +265,12 @@ public final class StoreClient {
           }
           return false;
         };
-    putObject(name, body, new Unconditional(), Priority.URGENT, handler)
+    startDataRequest(
+            createWrite(name, body, new Unconditional()),
+            /* isWrite= */ true,
+            group,
+            handler,
+            onFailure)
         .setTimeout(
             getDataTimeoutMillis(body.size()),
             () -> onFailure.accept(createUnavailable("accept", name)));
@@ -248,6 +284,19 @@ public final class StoreClient {
       String name,
       @Nullable Range range,
       int expectedBytes,
+      Decoder<T> decoder,
+      Consumer<T> onData,
+      Consumer<Failure> onFailure) {
+    return getData(
+        name, range, expectedBytes, TransferGroup.createAdmitted(), decoder, onData, onFailure);
+  }
+
+  /** Reads an immutable object for work that may still be refused. */
+  public <T> Cancellable getData(
+      String name,
+      @Nullable Range range,
+      int expectedBytes,
+      TransferGroup group,
       Decoder<T> decoder,
       Consumer<T> onData,
       Consumer<Failure> onFailure) {
@@ -279,7 +328,12 @@ public final class StoreClient {
           return false;
         };
     StoreRequest<GetResult> read =
-        startRequest(createRead(name, range, expectedBytes), Priority.URGENT, handler);
+        startDataRequest(
+            createRead(name, range, expectedBytes),
+            /* isWrite= */ false,
+            group,
+            handler,
+            onFailure);
     read.setTimeout(getDataTimeoutMillis(expectedBytes), reportUnavailable);
     return read;
   }
@@ -290,6 +344,21 @@ public final class StoreClient {
     String message = "The stored object " + name + " cannot be used: " + reason;
     logger.error("{}", message);
     return Failures.create(FailureCode.DATA_CORRUPTED, message);
+  }
+
+  private StoreRequest<PutResult> createCommit(
+      String name,
+      ByteString body,
+      Precondition precondition,
+      Priority priority,
+      Handler<PutResult> handler) {
+    var request =
+        new StoreRequest<>(context, createWrite(name, body, precondition), priority, handler);
+    if (body.size() > TransferWindow.MAX_COMMIT_BYPASS_BYTES) {
+      request.setWindow(
+          getWindow(name, /* isWrite= */ true), TransferGroup.createAdmitted(), () -> {});
+    }
+    return request;
   }
 
   private Operation<PutResult> createWrite(
@@ -352,11 +421,33 @@ public final class StoreClient {
     return request;
   }
 
+  private <R> StoreRequest<R> startDataRequest(
+      Operation<R> operation,
+      boolean isWrite,
+      TransferGroup group,
+      Handler<R> handler,
+      Consumer<Failure> onFailure) {
+    StoreRequest<R> request = new StoreRequest<>(context, operation, Priority.URGENT, handler);
+    if (operation.byteCount() > TransferWindow.MAX_BYPASS_BYTES) {
+      request.setWindow(
+          getWindow(operation.name(), isWrite), group, () -> onFailure.accept(createOverloaded()));
+    }
+    request.submitAttempt();
+    return request;
+  }
+
+  private TransferWindow getWindow(String name, boolean isWrite) {
+    return windows.getWindow(
+        ObjectNames.getEndpointIndex(name.charAt(0), store.getEndpointCount()), isWrite);
+  }
+
   private Cancellable reportOverload(Consumer<Failure> onFailure) {
-    Failure failure =
-        Failures.create(
-            FailureCode.OVERLOADED, "Too many requests are waiting for the store; retry");
-    return loop.schedule(0, () -> onFailure.accept(failure));
+    return loop.schedule(0, () -> onFailure.accept(createOverloaded()));
+  }
+
+  private static Failure createOverloaded() {
+    return Failures.create(
+        FailureCode.OVERLOADED, "Too many requests are waiting for the store; retry");
   }
 
   private static long getDataTimeoutMillis(int byteCount) {

@@ -1,11 +1,15 @@
 package dev.wayline.core.objectstore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
+import dev.wayline.core.objectstore.TransferWindow.Transfer;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.PartlyDeleted;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
@@ -36,6 +40,15 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private OptionalLong baseWriteMillis = OptionalLong.empty();
   private boolean isFinished;
   private Consumer<R> onLateResult = _ -> {};
+  private long sentMillis;
+
+  // Only a transfer uses these.
+  private @Nullable TransferWindow window;
+  private @Nullable TransferGroup group;
+  private @Nullable Transfer waitingTransfer;
+  private Cancellable refusal = Cancellable.NONE;
+  private OptionalLong waitStartMillis = OptionalLong.empty();
+  private long uncountedMillis;
 
   /** Receives the result of each attempt. */
   @FunctionalInterface
@@ -71,15 +84,48 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     return resultCount;
   }
 
-  /** Ends the request and runs {@code onTimeout}, unless a result is accepted in time. */
+  /**
+   * Ends the request and runs {@code onTimeout}, unless a result is accepted in time. The time for
+   * which a transfer waits behind others that succeed does not count.
+   */
   public void setTimeout(long timeoutMillis, Runnable onTimeout) {
     timeout =
         context.loop.schedule(
             timeoutMillis,
             () -> {
-              cancel();
-              onTimeout.run();
+              recordWait();
+              long extensionMillis = uncountedMillis;
+              uncountedMillis = 0;
+              if (extensionMillis > 0) {
+                setTimeout(extensionMillis, onTimeout);
+              } else {
+                cancel();
+                onTimeout.run();
+              }
             });
+  }
+
+  /**
+   * Makes each attempt wait for its turn in {@code window}. Precedes the first attempt. The request
+   * ends with {@code onRefused} if no transfer of {@code group} starts in time.
+   */
+  void setWindow(TransferWindow window, TransferGroup group, Runnable onRefused) {
+    this.window = window;
+    this.group = group;
+    if (!group.isAdmitted()) {
+      // Callers that were refused together would return together, and leave the link idle until
+      // then.
+      long maxWaitMillis = group.getMaxWaitMillis();
+      refusal =
+          context.loop.schedule(
+              context.loop.getRandom().nextLong(maxWaitMillis / 2, maxWaitMillis),
+              () -> {
+                if (!group.isAdmitted()) {
+                  cancel();
+                  onRefused.run();
+                }
+              });
+    }
   }
 
   /** Receives the results of the attempts that are in flight when the request ends. */
@@ -93,6 +139,15 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     operation.scheduler.removeRequest(this);
     nextAttempt.cancel();
     timeout.cancel();
+    refusal.cancel();
+    withdrawTransfer();
+  }
+
+  private void withdrawTransfer() {
+    if (waitingTransfer != null && requireNonNull(window).tryRemoveWaiting(waitingTransfer)) {
+      waitingTransfer = null;
+      operation.scheduler.recordWithdrawal(this);
+    }
   }
 
   /**
@@ -116,7 +171,12 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   void submitAttempt() {
-    operation.scheduler.submitRequest(this);
+    if (window != null && inFlightCount == 0 && waitStartMillis.isEmpty()) {
+      waitStartMillis = OptionalLong.of(context.loop.getMonotonicMillis());
+    }
+    if (waitingTransfer == null) {
+      operation.scheduler.submitRequest(this);
+    }
   }
 
   @Override
@@ -135,14 +195,77 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   @Override
+  boolean isTransfer() {
+    return window != null;
+  }
+
+  @Override
   void sendAttempt() {
+    if (window == null) {
+      sendToStore(null);
+      return;
+    }
+    waitingTransfer = new Transfer(operation.byteCount, context.loop, this::startTransfer);
+    if (window.startOrQueue(waitingTransfer)) {
+      startTransfer();
+    }
+  }
+
+  private void startTransfer() {
+    Transfer transfer = requireNonNull(waitingTransfer);
+    waitingTransfer = null;
+    if (isFinished) {
+      requireNonNull(window).releaseTransfer(transfer);
+      operation.scheduler.recordWithdrawal(this);
+      return;
+    }
+    recordWait();
+    waitStartMillis = OptionalLong.empty();
+    requireNonNull(group).markAdmitted();
+    sendToStore(transfer);
+  }
+
+  /** A wait behind transfers that do not end counts, so that a silent store is noticed. */
+  private void recordWait() {
+    if (waitStartMillis.isPresent()) {
+      long startMillis = waitStartMillis.getAsLong();
+      long endMillis = Math.max(startMillis, requireNonNull(window).getLastDeliveryMillis());
+      uncountedMillis += endMillis - startMillis;
+      waitStartMillis = OptionalLong.of(endMillis);
+    }
+  }
+
+  private void finishTransfer(Transfer transfer, R result, long startMillis) {
+    int deliveredBytes =
+        switch (result) {
+          case Found found -> found.body().size();
+          case Written _ -> operation.byteCount;
+          default -> 0;
+        };
+    requireNonNull(window)
+        .finishTransfer(
+            transfer,
+            deliveredBytes,
+            context.loop.getMonotonicMillis() - startMillis,
+            requireNonNull(operation.latency).getHedgeDelayMillis(0));
+  }
+
+  private void sendToStore(@Nullable Transfer transfer) {
     inFlightCount++;
     long startMillis = context.loop.getMonotonicMillis();
+    sentMillis = startMillis;
     if (operation.isCommit && barrier != null) {
       barrier.prepareCommit(startMillis);
     }
     long checkNumber = requestCheck(startMillis);
-    operation.sender.accept(result -> handleResult(result, startMillis, checkNumber));
+    operation.sender.accept(
+        result -> {
+          if (transfer != null) {
+            withdrawTransfer();
+            finishTransfer(transfer, result, startMillis);
+          }
+          handleResult(result, startMillis, checkNumber);
+        });
     scheduleHedge();
   }
 
@@ -174,7 +297,8 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   private void sendHedge() {
-    if (operation.scheduler.tryAcquireHedge()) {
+    if ((window == null || window.allowsHedge(context.loop.getMonotonicMillis() - sentMillis))
+        && operation.scheduler.tryAcquireHedge()) {
       context.counters.incrementCounter(Counter.STORE_HEDGES);
       submitAttempt();
     } else {
@@ -197,7 +321,8 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
       context.recordFailure(failure);
     } else {
       long latencyMillis = context.loop.getMonotonicMillis() - startMillis;
-      if (operation.latency != null) {
+      // A transfer's duration depends on the link, and would delay the hedges of commits.
+      if (operation.latency != null && window == null) {
         operation.latency.recordLatency(latencyMillis, operation.byteCount);
       }
       context.counters.addToCounter(Counter.STORE_LATENCY_MILLISECONDS, latencyMillis);

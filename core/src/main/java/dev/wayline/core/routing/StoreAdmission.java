@@ -8,6 +8,7 @@ import dev.wayline.core.async.Priority;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.objectstore.StoreClient;
+import dev.wayline.core.proto.Command;
 import dev.wayline.core.runtime.Call;
 import dev.wayline.core.runtime.RootHost;
 import java.util.HashMap;
@@ -17,9 +18,13 @@ import java.util.function.Consumer;
 
 /**
  * Makes one loop's new work wait before it loads a root, while the store is congested. Work that
- * has started then gets the store's requests, and none is spent on a call that times out.
+ * has started then gets the store's requests, and none is spent on a call that times out. It
+ * refuses a large batch while the link to the store has a backlog, because a commit cannot give
+ * way.
  */
 final class StoreAdmission {
+  private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
+
   private final Storage storage;
   private final RootHost host;
   private final Consumer<Call> starter;
@@ -35,6 +40,11 @@ final class StoreAdmission {
 
   void submitCall(Call call) {
     StoreClient store = storage.store();
+    if (isLargeBatch(call.getCommand())
+        && store.hasWriteBacklog(ObjectNames.getRootName(call.getRootId()))) {
+      call.sendFailure(FailureCode.OVERLOADED, "has a large batch, and the store's link is full");
+      return;
+    }
     if (call.getPriority() != Priority.NORMAL
         || (queues.isEmpty() && !store.hasCongestion())
         || host.hasRoot(call.getRootId())) {
@@ -58,6 +68,11 @@ final class StoreAdmission {
     if (queues.containsKey(domain) || !tryStart.getAsBoolean()) {
       queueCall(domain, call, tryStart);
     }
+  }
+
+  private static boolean isLargeBatch(Command command) {
+    return (command.hasEnqueue() || command.hasRelay())
+        && command.getSerializedSize() > MAX_SMALL_BATCH_BYTES;
   }
 
   private void queueCall(Object domain, Call call, BooleanSupplier tryStart) {

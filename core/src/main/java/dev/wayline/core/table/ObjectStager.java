@@ -6,6 +6,7 @@ import dev.wayline.core.async.TaskScope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.objectstore.TransferGroup;
 import dev.wayline.core.proto.DataObject;
 import java.util.function.Consumer;
 
@@ -42,7 +43,11 @@ public final class ObjectStager {
 
   /** Writes an object. No callback runs if the root has been closed. */
   public void writeObject(
-      DataObject object, ByteString body, Runnable onWritten, Consumer<Failure> onFailure) {
+      DataObject object,
+      ByteString body,
+      TransferGroup group,
+      Runnable onWritten,
+      Consumer<Failure> onFailure) {
     Runnable finish =
         () -> {
           if (scope.isClosed()) {
@@ -51,10 +56,8 @@ public final class ObjectStager {
             scope.runTask(onWritten);
           }
         };
-    storage
-        .store()
-        .putData(
-            ObjectNames.getDataName(root, object), body, finish, scope.guardCallback(onFailure));
+    String name = ObjectNames.getDataName(root, object);
+    storage.store().putData(name, body, group, finish, scope.guardCallback(onFailure));
   }
 
   /**
@@ -94,6 +97,7 @@ public final class ObjectStager {
     writeObject(
         object,
         builder.buildAndCache(storage.reader(), cache),
+        TransferGroup.createForBackground(),
         () -> onResult.accept(tryAdopt(object)),
         _ -> onResult.accept(false));
   }

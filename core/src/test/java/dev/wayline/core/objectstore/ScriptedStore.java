@@ -61,6 +61,16 @@ public final class ScriptedStore implements ObjectStore, Loop {
 
   /** Returns storage without a payload cache. */
   public Storage createStorage(int flushBytes, CoreLimits limits) {
+    return createStorage(this, new TransferWindows(), flushBytes, 1 << 20, limits);
+  }
+
+  /** Returns storage on this loop for another store. */
+  public Storage createStorage(
+      ObjectStore store,
+      TransferWindows windows,
+      int flushBytes,
+      int chunkBytes,
+      CoreLimits limits) {
     NodeConfig config =
         new NodeConfig(
             "server:1",
@@ -71,12 +81,12 @@ public final class ScriptedStore implements ObjectStore, Loop {
             0,
             600_000,
             flushBytes,
-            1 << 20,
+            chunkBytes,
             limits,
             CommitLogMode.ALWAYS);
     return Storage.create(
         this,
-        this,
+        store,
         config,
         new Counters(),
         new ClusterClock(),
@@ -85,6 +95,7 @@ public final class ScriptedStore implements ObjectStore, Loop {
         new StateMemory(limits.stateBytes()),
         new FeatureLevel(FeatureLevel.LATEST),
         StoreGuard.NONE,
+        windows,
         0);
   }
 

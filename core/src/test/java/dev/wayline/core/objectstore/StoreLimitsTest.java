@@ -1,5 +1,7 @@
 package dev.wayline.core.objectstore;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +10,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.port.ObjectStore.Failed;
+import dev.wayline.core.port.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,12 +26,22 @@ final class StoreLimitsTest {
 
   @Test
   void largeReadsInFlightAreLimitedAndBlockNoSmallOne() {
+    store.onGet = _ -> new Found(CHUNK, "tag");
     for (int index = 0; index < 100; index++) {
       readData("large", CHUNK.size());
     }
     readData("small", 100);
 
-    assertThat(store.requests).map(ScriptedStore.Request::name).hasSize(9).endsWith("small");
+    assertThat(store.requests).map(ScriptedStore.Request::name).hasSize(3).endsWith("small");
+    // A fast link raises the window, up to the loop's own limit.
+    store.runForMillis(60_000);
+    assertThat(store.requests).hasSize(101);
+    assertThat(
+            Collections.max(
+                store.requests.stream()
+                    .collect(groupingBy(ScriptedStore.Request::sentMillis, counting()))
+                    .values()))
+        .isEqualTo(8);
   }
 
   @Test
@@ -37,7 +50,7 @@ final class StoreLimitsTest {
       readData("small", 100);
     }
     for (int index = 0; index < 100; index++) {
-      client.putData("large", CHUNK, () -> {}, failures::add);
+      client.putData("large", CHUNK, TransferGroup.createForBackground(), () -> {}, failures::add);
     }
     store.runForMillis(0);
 
@@ -51,7 +64,8 @@ final class StoreLimitsTest {
   void permanentRefusalIsNotRetried() {
     store.onPut = _ -> new Failed(false, "HTTP 413", Failed.Cause.PERMANENT);
 
-    client.putData("name", ByteString.EMPTY, () -> {}, failures::add);
+    client.putData(
+        "name", ByteString.EMPTY, TransferGroup.createForCall(), () -> {}, failures::add);
     store.runForMillis(60_000);
 
     assertThat(store.requests).hasSize(1);
@@ -61,7 +75,11 @@ final class StoreLimitsTest {
   @Test
   void objectThatIsTooLargeToReadIsNotWritten() {
     client.putData(
-        "name", ByteString.copyFrom(Collections.nCopies(65, CHUNK)), () -> {}, failures::add);
+        "name",
+        ByteString.copyFrom(Collections.nCopies(65, CHUNK)),
+        TransferGroup.createForCall(),
+        () -> {},
+        failures::add);
     store.runForMillis(60_000);
 
     assertThat(store.requests).isEmpty();

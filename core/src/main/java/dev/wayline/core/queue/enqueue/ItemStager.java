@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
 import dev.wayline.core.async.Pipeline;
 import dev.wayline.core.objectstore.Envelope;
+import dev.wayline.core.objectstore.TransferGroup;
 import dev.wayline.core.proto.DataObject;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
@@ -103,6 +104,7 @@ public final class ItemStager {
     List<Item> items = packItems(arrivals);
     List<DataObject> objects = new ArrayList<>(items.size());
     List<Failure> failures = new ArrayList<>(0);
+    TransferGroup transfers = TransferGroup.createForCall();
     Pipeline.runSteps(
         Iterables.filter(
             items, _ -> failures.isEmpty() && Iterables.any(arrivals, Arrival::isPublishable)),
@@ -110,6 +112,7 @@ public final class ItemStager {
         (item, onDone) ->
             writeItem(
                 item,
+                transfers,
                 object -> {
                   objects.add(object);
                   onDone.run();
@@ -161,11 +164,16 @@ public final class ItemStager {
     return items;
   }
 
-  private void writeItem(Item item, Consumer<DataObject> onWritten, Consumer<Failure> onFailure) {
+  private void writeItem(
+      Item item,
+      TransferGroup transfers,
+      Consumer<DataObject> onWritten,
+      Consumer<Failure> onFailure) {
     DataObject object = root.getStager().createObject(item.byteCount);
     item.locationSetters.forEach(setter -> setter.accept(object));
     ByteString body = Envelope.encodeObject(Envelope.Kind.ITEM, item.payloads);
     root.getStorage().reader().addToCache(object, body);
-    root.getStager().writeObject(object, body, () -> onWritten.accept(object), onFailure);
+    root.getStager()
+        .writeObject(object, body, transfers, () -> onWritten.accept(object), onFailure);
   }
 }

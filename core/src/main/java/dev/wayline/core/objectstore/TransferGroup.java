@@ -1,0 +1,53 @@
+package dev.wayline.core.objectstore;
+
+/**
+ * The transfers that one piece of work needs. If the first one cannot start in time, the work is
+ * refused before it has used the link to the store. The later ones wait for their turn.
+ */
+public final class TransferGroup {
+  /** Every stream that is admitted lengthens the queue until it ends, so streams give way first. */
+  private static final long MAX_STREAM_WAIT_MILLIS = 1500;
+
+  private static final long MAX_CALL_WAIT_MILLIS = 3000;
+  private static final long MAX_BACKGROUND_WAIT_MILLIS = 300_000;
+
+  private final long maxWaitMillis;
+  private boolean isAdmitted;
+
+  private TransferGroup(long maxWaitMillis, boolean isAdmitted) {
+    this.maxWaitMillis = maxWaitMillis;
+    this.isAdmitted = isAdmitted;
+  }
+
+  /** For transfers that follow one another. */
+  public static TransferGroup createForStream() {
+    return new TransferGroup(MAX_STREAM_WAIT_MILLIS, false);
+  }
+
+  /** For transfers that are all submitted together. */
+  public static TransferGroup createForCall() {
+    return new TransferGroup(MAX_CALL_WAIT_MILLIS, false);
+  }
+
+  /** For a flush or merge, whose retry must build its object again. */
+  public static TransferGroup createForBackground() {
+    return new TransferGroup(MAX_BACKGROUND_WAIT_MILLIS, false);
+  }
+
+  /** For work that has started, which is never refused for its wait. */
+  public static TransferGroup createAdmitted() {
+    return new TransferGroup(0, true);
+  }
+
+  long getMaxWaitMillis() {
+    return maxWaitMillis;
+  }
+
+  boolean isAdmitted() {
+    return isAdmitted;
+  }
+
+  void markAdmitted() {
+    isAdmitted = true;
+  }
+}
