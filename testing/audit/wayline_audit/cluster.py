@@ -250,7 +250,7 @@ class MinioCluster(ExternalCluster):
         (data_directory / "wayline").mkdir(parents=True)
         store.command = [str(executable), "server", f"--address={store.address}"]
         store.command += [f"--certs-dir={self._directory / 'certs'}", str(data_directory)]
-        store.environment |= MINIO_ENVIRONMENT
+        store.environment |= MINIO_ENVIRONMENT | {"WAYLINE_ALLOW_UNSYNCED_STORE": "true"}
 
 
 class CephCluster(ExternalCluster):

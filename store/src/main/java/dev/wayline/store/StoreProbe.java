@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -143,7 +144,7 @@ public final class StoreProbe {
         isQuorumHidden = true;
       } else if (quorum.isPresent()) {
         return quorum.getAsInt() <= 1
-            ? addRisks(endpointIndex, trialResult)
+            ? addRisks(endpointIndex, trialResult, /* isMinio= */ quorum.getAsInt() == 1)
             : new Unsafe(
                 "the store is MinIO with several drives, which accepts a write with a false"
                     + " condition when a crash has left an object without a read quorum");
@@ -162,12 +163,17 @@ public final class StoreProbe {
             + Endpoint.MINIO_HEALTH_PATH);
   }
 
-  private ProbeResult addRisks(int endpointIndex, Safe trialResult) {
+  private ProbeResult addRisks(int endpointIndex, Safe trialResult, boolean isMinio) {
     for (int attemptCount = 0; attemptCount < MAX_CHECK_ATTEMPT_COUNT; attemptCount++) {
       String name = objects.createName(objects.selectShard(endpointIndex, attemptCount));
       Optional<BucketSettings> settings = StoreQueries.fetchBucketSettings(store, name).join();
       if (settings.isPresent()) {
-        return new Safe(trialResult.hasMd5Tags(), StoreRisk.findRisks(settings.get()));
+        Set<StoreRisk> risks = StoreRisk.findRisks(settings.get());
+        if (isMinio) {
+          // It does not sync the directory after the rename that publishes an object.
+          risks.add(StoreRisk.UNSYNCED);
+        }
+        return new Safe(trialResult.hasMd5Tags(), risks);
       }
     }
     return new Unreachable("the store accepted no write of the check for versioning");

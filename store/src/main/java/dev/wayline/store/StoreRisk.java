@@ -14,10 +14,10 @@ import picocli.CommandLine.Option;
  */
 public enum StoreRisk {
   UNSYNCED(
-      "the store is SeaweedFS or Azurite, which by default acknowledges a write before it is on disk, so a"
+      "the store is MinIO, SeaweedFS or Azurite, which by default acknowledges a write before it is on disk, so a"
           + " power loss can lose acknowledged data",
-      "for SeaweedFS use release 4.49 or later with an fsync rule for the bucket, which no S3 client can see, and"
-          + " pass --allow-unsynced-store"),
+      "for MinIO mount its drive with the option dirsync, and for SeaweedFS use release 4.49 or later with an fsync rule"
+          + " for the bucket; no S3 client can see either, so then pass --allow-unsynced-store"),
   VERSIONED(
       "the bucket has versioning enabled (or, on Azure, soft deletion of blobs), and a busy root makes 54,000"
           + " versions an hour, which are kept for at least a day",

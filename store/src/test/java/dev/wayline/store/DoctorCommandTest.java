@@ -112,6 +112,16 @@ final class DoctorCommandTest {
   }
 
   @Test
+  void minioWithOneDriveNeedsTheFlag() throws Exception {
+    String health = MockServer.formatResponse(200, "", "x-minio-write-quorum: 1");
+    assertThat(runDoctorOnMinio(health)).isOne();
+    assertThat(output.toString()).contains("is unsafe", "dirsync", "--allow-unsynced-store");
+
+    flag = "--allow-unsynced-store";
+    assertThat(runDoctorOnMinio(health)).isZero();
+  }
+
+  @Test
   void minioWithSeveralDrivesFails() throws Exception {
     assertThat(runDoctorOnMinioWithFourDrives(/* forwardsHealthPath= */ true)).isOne();
     assertThat(output.toString()).contains("MinIO with several drives");
@@ -146,6 +156,7 @@ final class DoctorCommandTest {
   @CsvSource({"1, 0", "3, 1"})
   void minioIsRecognizedBehindAProxyThatRepeatsSomeDriveChecks(int writeQuorum, int expectedStatus)
       throws Exception {
+    flag = "--allow-unsynced-store";
     AtomicInteger checkCount = new AtomicInteger();
     try (MockServer server =
         new MockServer(
@@ -169,6 +180,7 @@ final class DoctorCommandTest {
     }
     assertThat(output.toString().contains("is MinIO with several drives"))
         .isEqualTo(writeQuorum > 1);
+    assertThat(output.toString().contains("power loss")).isEqualTo(writeQuorum == 1);
   }
 
   @Test

@@ -105,7 +105,7 @@ final class RollbackTest {
 
     assertAlarm();
     assertThat(directory.resolve(PREFIX_DIRECTORY + "/format")).doesNotExist();
-    assertThat(shell.runScript("wayline init && wayline recover --wait 1s"))
+    assertThat(shell.runScript("wayline init --allow-unsynced-store && wayline recover --wait 1s"))
         .endsWith("generation 1");
     waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
   }

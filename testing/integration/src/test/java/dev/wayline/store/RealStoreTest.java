@@ -108,11 +108,12 @@ final class RealStoreTest {
   }
 
   @Test
-  void allButMinioAreKnownNotToSync() {
-    assertThat(
-            StoreRisk.findRisks(
-                StoreQueries.fetchBucketSettings(store, "a/key").join().orElseThrow()))
-        .isEqualTo(kind == StoreProcess.Kind.MINIO ? Set.of() : Set.of(StoreRisk.UNSYNCED));
+  void probeKnowsThatTheStoreDoesNotSync() throws InterruptedException {
+    StoreProbe probe = StoreProbe.start(store);
+    ProbeResult result = probe.awaitResult();
+    probe.awaitCleanup();
+
+    assertThat(((ProbeResult.Safe) result).risks()).isEqualTo(Set.of(StoreRisk.UNSYNCED));
   }
 
   @Test
@@ -266,9 +267,7 @@ final class RealStoreTest {
     List<String> arguments =
         new ArrayList<>(
             List.of("--json", "--store", storeUrl, "--store-endpoint", process.getEndpointUrl()));
-    if (kind != StoreProcess.Kind.MINIO) {
-      arguments.add("--allow-unsynced-store");
-    }
+    arguments.add("--allow-unsynced-store");
     StringWriter output = new StringWriter();
     int exitCode =
         new CommandLine(new DoctorCommand())
