@@ -91,6 +91,8 @@ final class GuardedCommand implements AutoCloseable {
   private final PrintStream deadlines;
   private final DeadlineChain deadlineChain;
   private final Optional<Cgroup> cgroup;
+  private final PipeReaders pipeReaders = new PipeReaders();
+  private long pipeScanNanos = System.nanoTime();
   private volatile long deadlineCentis;
   private @Nullable RemainingProcesses remainingProcesses;
   private int exitStatus;
@@ -264,9 +266,13 @@ final class GuardedCommand implements AutoCloseable {
   private boolean pollCommandEnd(
       ProcessTree tree, JobControl jobControl, BooleanSupplier isCancelled) throws IOException {
     jobControl.pollStops(this::isPermitted);
+    if (System.nanoTime() - pipeScanNanos >= GROUP_SCAN_INTERVAL.toNanos()) {
+      pipeScanNanos = System.nanoTime();
+      pipeReaders.recordReaders(tree.listProcesses().stream().map(ProcessStatus::id).toList());
+    }
     if (remainingProcesses == null && statusFile.length() > 0) {
       exitStatus = Integer.parseInt(asCharSource(statusFile, UTF_8).read().strip());
-      remainingProcesses = new RemainingProcesses(tree);
+      remainingProcesses = new RemainingProcesses(tree, pipeReaders);
     }
     if (remainingProcesses == null && !isRunning(tree.reaperId())) {
       throw new WatchdogEndedException();

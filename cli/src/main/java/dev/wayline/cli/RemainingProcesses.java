@@ -2,17 +2,12 @@ package dev.wayline.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Ends the processes that remain after a command's exit. Output filters, as in {@code exec > >(gzip
@@ -24,16 +19,16 @@ final class RemainingProcesses {
   private static final Duration KILL_DELAY = Duration.ofSeconds(1);
 
   private static final Duration NOTICE_DELAY = Duration.ofSeconds(10);
-  private static final int FILE_TYPE_MASK = 0xF000;
-  private static final int FIFO_TYPE = 0x1000;
 
   private final ProcessTree tree;
+  private final PipeReaders pipeReaders;
   private final long startNanos = System.nanoTime();
   private final Set<Integer> filterIds = new HashSet<>();
   private final Set<Integer> killedIds = new HashSet<>();
   private boolean hasPrintedNotice;
 
-  RemainingProcesses(ProcessTree tree) {
+  RemainingProcesses(ProcessTree tree, PipeReaders pipeReaders) {
+    this.pipeReaders = pipeReaders;
     this.tree = tree;
   }
 
@@ -44,19 +39,33 @@ final class RemainingProcesses {
             .filter(process -> !process.hasExited())
             .toList();
     filterIds.retainAll(processes.stream().map(ProcessStatus::id).toList());
+    Set<Integer> formerReaderIds = new HashSet<>();
     for (ProcessStatus process : processes) {
+      boolean isInSession = isInCommandSession(process.id());
       if (filterIds.contains(process.parentId())
-          || (isInCommandSession(process.id())
-              && (readsOwnPipe(process.id()) || readsNamedPipe(process.id())))) {
+          || (isInSession && PipeReaders.isReader(process.id()))) {
         filterIds.add(process.id());
+      } else if (formerReaderIds.contains(process.parentId())
+          || (isInSession && pipeReaders.hasClosedPipe(process.id()))) {
+        formerReaderIds.add(process.id());
       }
     }
+    // A loop that opens its pipe again, itself or in a child, would wait without limit.
+    Set<Integer> blockedIds = new HashSet<>();
+    for (ProcessStatus process : processes.reversed()) {
+      if (formerReaderIds.contains(process.id())
+          && (blockedIds.contains(process.id()) || PipeReaders.isOpeningPipe(process.id()))) {
+        formerReaderIds.remove(process.id());
+        blockedIds.add(process.parentId());
+      }
+    }
+    Set<Integer> awaitedIds = Sets.union(filterIds, formerReaderIds);
     Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
     if (elapsed.compareTo(KILL_DELAY) < 0) {
       return processes.isEmpty();
     }
     List<ProcessStatus> targets =
-        processes.stream().filter(process -> !filterIds.contains(process.id())).toList();
+        processes.stream().filter(process -> !awaitedIds.contains(process.id())).toList();
     // A running shell would start its next command when its child is killed.
     targets.forEach(process -> LibC.sendSignal(process.id(), LibC.SIGSTOP));
     // The kernel continues a stopped group whose parent exits, so children are killed first.
@@ -67,55 +76,17 @@ final class RemainingProcesses {
             .toList();
     if (!killed.isEmpty()) {
       printNotice("killed the processes that the command left running", killed);
-    } else if (!filterIds.isEmpty() && !hasPrintedNotice && elapsed.compareTo(NOTICE_DELAY) > 0) {
+    } else if (!awaitedIds.isEmpty() && !hasPrintedNotice && elapsed.compareTo(NOTICE_DELAY) > 0) {
       hasPrintedNotice = true;
       printNotice("the command has exited; waiting for the readers of its pipes", processes);
     }
-    return filterIds.isEmpty();
+    return awaitedIds.isEmpty();
   }
 
   /** A daemon can have a pipe as its input too, but has a session of its own. */
   private boolean isInCommandSession(int processId) {
     int sessionId = LibC.callFunction("getsid", processId);
     return sessionId == tree.leaderId() || sessionId == LibC.callFunction("getsid", 0);
-  }
-
-  /** Returns whether standard input is a pipe that the process has not inherited from this one. */
-  private static boolean readsOwnPipe(int processId) {
-    Path input = Path.of("/proc/" + processId + "/fd/0");
-    try {
-      return isPipe(input) && !Files.isSameFile(input, Path.of("/proc/self/fd/0"));
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  /** Returns whether the process has opened a named pipe, as {@code gzip -c fifo} does. */
-  private static boolean readsNamedPipe(int processId) {
-    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + processId + "/fd"))) {
-      return descriptors.anyMatch(RemainingProcesses::isOwnNamedPipeReader);
-    } catch (IOException | UncheckedIOException _) {
-      return false;
-    }
-  }
-
-  /** A descriptor that also writes never reaches the end of its input. */
-  private static boolean isOwnNamedPipeReader(Path descriptor) {
-    try {
-      Path target = Files.readSymbolicLink(descriptor);
-      Path inherited = Path.of("/proc/self/fd").resolve(descriptor.getFileName());
-      return target.isAbsolute()
-          && isPipe(descriptor)
-          && !Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
-              .contains(PosixFilePermission.OWNER_WRITE)
-          && !(Files.exists(inherited) && Files.isSameFile(descriptor, inherited));
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private static boolean isPipe(Path file) throws IOException {
-    return ((int) Files.getAttribute(file, "unix:mode") & FILE_TYPE_MASK) == FIFO_TYPE;
   }
 
   private static void printNotice(String text, List<ProcessStatus> processes) {

@@ -176,6 +176,32 @@ class GuardedCommandTest {
   }
 
   @Test
+  void waitsForAnOutputFilterThatHasClosedTheNamedPipeInItsArguments() throws Exception {
+    String script =
+        """
+        mkfifo fifo
+        bash -c 'read line <$0; : >closed; sleep 1.5; echo $line >log' fifo &
+        echo line >fifo
+        until test -e closed; do sleep 0.01; done
+        exit 3
+        """;
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, script)).isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).hasContent("line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read line <$0", "cat $0 >/dev/null"})
+  void killsALoopThatWaitsToOpenItsNamedPipeAgain(String step) throws Exception {
+    String loop = "bash -c 'while " + step + "; do :; done' fifo";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "mkfifo fifo; " + loop + " & echo line >fifo; exit 3"))
+          .isEqualTo(3);
+    }
+  }
+
+  @Test
   void killsAProcessThatAlsoWritesItsNamedPipe() throws Exception {
     try (GuardedCommand guard = createGuard()) {
       assertThat(runScript(guard, "mkfifo fifo; (sleep 20; touch log) 5<>fifo & exit 3"))
