@@ -387,6 +387,55 @@ def test_subprocess_is_stopped_while_the_lease_is_suspended(run_worker, tmp_path
     assert (status, nack["error"][:10]) == (0, "ValueError")
 
 
+@pytest.mark.parametrize(
+    ("ending", "options"), [("raise ValueError", ""), ("time.sleep(600)", ", grace_period=0")]
+)
+def test_stopped_subprocess_is_killed_without_running_again(run_worker, tmp_path, ending, options):
+    prelude = "import os; kill, numbers = os.kill, open('signals', 'w', buffering=1)\n"
+    prelude += "os.kill = lambda id, number: print(int(number), file=numbers) or kill(id, number)"
+    statement = f"""job = subprocess.Popen(['sh', '-c', ': >outage; exec sleep 600'])
+    assert os.WIFSTOPPED(os.waitpid(job.pid, os.WUNTRACED)[1])
+    hold_lock(0)
+    {ending}"""
+
+    def extend_until_outage():
+        if (tmp_path / "outage").exists():
+            return create_failure("UNAVAILABLE")
+        return {"results": [{"valid_for_ms": 1000}]}
+
+    run_worker(statement, "visibility=1" + options, prelude, extend_until_outage)
+    numbers = set(map(int, (tmp_path / "signals").read_text().split()))
+    assert numbers == {signal.SIGSTOP, signal.SIGKILL}
+
+
+def test_subprocess_is_stopped_while_its_worker_is_frozen(run_worker, tmp_path):
+    """The observer has no marker. It continues the worker once the subprocess is stopped."""
+    observer = "until grep -q '^State:.T' /proc/$1/status; do sleep 0.05; done; kill -CONT $PPID"
+    statement = f"""import contextvars, signal
+    job = subprocess.Popen(COMMAND); stop.wait()
+    contextvars.Context().run(subprocess.Popen, ["sh", "-c", {observer!r}, "sh", str(job.pid)])
+    os.kill(os.getpid(), signal.SIGSTOP)
+    assert os.WIFCONTINUED(os.waitpid(job.pid, os.WCONTINUED)[1])
+    raise ValueError"""
+    extension = {"results": [{"valid_for_ms": 1000}]}
+    status, nack = run_worker(statement, "visibility=1", extend=extension)
+    assert (status, nack["error"][:10]) == (0, "ValueError")
+
+
+@pytest.mark.parametrize("package", ["application", "sibling"])
+def test_thread_of_an_installed_application_is_work(run_worker, tmp_path, package):
+    directory = tmp_path / "site-packages"
+    (directory / "application-1.dist-info").mkdir(parents=True)
+    (directory / "application-1.dist-info/RECORD").write_text("application.py,,\nsibling.py,,\n")
+    for name in "application", "sibling":
+        (directory / f"{name}.py").write_text(LIBRARY)
+    # `python -m application` sets that variable.
+    prelude = f"import sys; sys.path.append('site-packages'); import application, {package}\n"
+    prelude += "__package__ = 'application'"
+    statement = f"{package}.start_job(lambda: hold_lock(2))" + FAIL
+    assert run_worker(statement, "", prelude)[0] == 0
+
+
 LIBRARY = """
 import asyncio, threading, time
 

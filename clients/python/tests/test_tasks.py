@@ -458,6 +458,36 @@ def test_worker_pauses_while_distinct_messages_keep_failing(fake, queue, monkeyp
         assert limit / 2 <= pause <= limit
 
 
+def test_cancelled_tasks_do_not_pause_the_worker(fake, queue, monkeypatch):
+    pauses = []
+    monkeypatch.setattr(wayline._worker.WorkerGroup, "pause_loop", staticmethod(pauses.append))
+    deliveries = [{"messages": [{**DELIVERY, "message_id": name}]} for name in "abcd"]
+    fake.set_replies("dequeue", *deliveries, create_failure("UNAUTHENTICATED"))
+    fake.set_replies("state", create_failure("GROUP_CLOSED"))
+    with pytest.raises(wayline.AccessDeniedError):
+        queue.run_worker(lambda task: task.write_state(b""))
+    assert (len(fake.requests["nack"]), pauses) == (4, [])
+
+
+def test_stopped_worker_hides_a_refunded_task_from_its_open_polls(fake, queue, monkeypatch):
+    monkeypatch.setattr(wayline._worker, "_POLL_DURATION", 600)
+    stop = threading.Event()
+
+    def deliver_after_stop():
+        wait_until(lambda: len(fake.requests["dequeue"]) >= 2)
+        stop.set()
+        return {"messages": [{**DELIVERY, "valid_for_ms": 600_000}]}
+
+    def reply_after_refund():
+        wait_until(lambda: fake.requests["nack"])
+        return {}
+
+    fake.set_replies("dequeue", deliver_after_stop, reply_after_refund)
+    queue.run_worker(print, stop=stop, concurrency=2, visibility=600)
+    assert fake.get_values("nack", "refund_attempt") == [True]
+    assert fake.get_values("nack", "delay_ms")[0] > 400_000
+
+
 def loop_forever():
     while True:
         with contextlib.suppress(Exception):

@@ -1,5 +1,6 @@
 """`HandlerTester` gives a handler what a cluster gives it."""
 
+import asyncio
 import contextlib
 import secrets
 import threading
@@ -10,6 +11,7 @@ import wayline
 from wayline import Completion, FollowUp
 from wayline.testing import HandlerTester
 
+ATTRIBUTES = {str(index): "" for index in range(30)}
 LARGE_STATE = bytes(100_000)
 
 
@@ -54,6 +56,11 @@ HANDLERS = {
     "long delay": (return_follow_up(delay=15 * 86_400), "retried"),
     "priority": (return_follow_up(priority="urgent"), "retried"),
     "attribute name": (return_follow_up(attributes={"": "b"}), "retried"),
+    "101 groups": (
+        lambda task: [FollowUp("out", b"", group=str(index)) for index in range(101)],
+        "retried",
+    ),
+    "many values": (lambda task: [FollowUp("out", b"", attributes=ATTRIBUTES)] * 8000, "retried"),
     "two groups": (return_follow_up(group="g", no_group=True), "retried"),
 }
 
@@ -110,10 +117,24 @@ def test_revoked_lease_completes_nothing():
     assert (tester.last_attempt.ending, tester.get_state("key")) == ("retried", None)
 
 
-def test_async_handler_gets_an_async_task():
-    async def write_body(task):
-        await task.write_state(task.body)
+async def write_body(task):
+    await task.write_state(task.body)
 
-    tester = HandlerTester(write_body)
+
+class BodyWriter:
+    async def __call__(self, task):
+        await write_body(task)
+
+
+@pytest.mark.parametrize("handler", [write_body, BodyWriter(), lambda task: write_body(task)])
+def test_async_handler_gets_an_async_task(handler):
+    tester = HandlerTester(handler)
     assert tester.run_task(b"body").ending == "completed"
     assert tester.get_state("key") == b"body"
+
+
+def test_async_handler_runs_inside_an_async_test():
+    async def run_test():
+        return HandlerTester(write_body).run_task().ending
+
+    assert asyncio.run(run_test()) == "completed"

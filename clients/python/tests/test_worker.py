@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import process_handlers
@@ -18,6 +19,7 @@ from support import REPOSITORY, is_lock_free, start_worker, wait_until
 
 import wayline
 from wayline import RetryPolicy
+from wayline._handler_slots import HandlerSlots, SharedSlotUser
 from wayline.testing import HandlerTester
 
 TIMEOUT = 120
@@ -134,6 +136,36 @@ def test_task_without_a_slot_is_refunded(fake, fake_client):
     with start_worker(worker):
         wait_until(lambda: fake.requests["ack"], timeout=TIMEOUT)
     assert (len(calls), fake.get_values("nack", "refund_attempt")) == (1, [True])
+
+
+@pytest.fixture
+def refunded_slot_users(monkeypatch):
+    """Returns the slots, a loop that has the only one, and a loop whose delivery was refunded."""
+    monkeypatch.setattr(wayline._handler_slots, "_MAX_DELIVERY_WAIT", 0)
+    slots = HandlerSlots(1, lambda: True)
+    bulk, starved = SharedSlotUser("bulk", slots), SharedSlotUser("starved", slots)
+    assert bulk.begin_poll() and starved.begin_poll() and bulk.begin_task()  # noqa: PT018
+    assert not starved.begin_task()
+    return slots, bulk, starved
+
+
+def test_poll_after_a_refund_keeps_its_slot(refunded_slot_users):
+    slots, bulk, starved = refunded_slot_users
+    bulk.release_slot()
+    for expected_holders in [starved], []:
+        assert starved.begin_poll()
+        starved.record_empty_queue()
+        assert slots.holders == expected_holders
+
+
+def test_delivery_after_a_refund_waits_for_a_slot(refunded_slot_users):
+    slots, bulk, starved = refunded_slot_users
+    with ThreadPoolExecutor() as executor:
+        has_slot = executor.submit(starved.begin_task)
+        wait_until(lambda: has_slot.done() or starved in slots.waiters)
+        time.sleep(0.1)
+        bulk.release_slot()
+    assert has_slot.result()
 
 
 def test_process_is_reused_and_acts_on_its_task(client, create_queue):

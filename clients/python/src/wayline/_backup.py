@@ -36,7 +36,7 @@ from ._clock import read_clock
 from ._errors import WaylineError
 from ._notifier import Notifier
 from ._process_marker import read_process_file
-from ._processes import BACKUP_VARIABLE, kill_tree
+from ._processes import BACKUP_VARIABLE, ProcessTree, kill_tree
 from ._protocol import Json, compute_expiry, encode_nack, get_single_result
 from ._refunds import create_refund
 from ._settings import resolve_bearer_token, resolve_tls
@@ -314,11 +314,13 @@ def run_backup() -> None:
         _renew_during_stalls(renewer, memory, settings)
         return
     refunder = _CallRefunder(caller, memory)
+    stopper = _SubprocessStopper(memory)
     while _is_locked(settings["descriptor"]):
         refunder.refund_stalled_calls()
         renewer.start_overdue_renewals()
         if not _is_running(settings["worker_id"]):
-            _kill_expiring_handlers(memory)
+            stopper.stop_expiring_handlers()
+        stopper.end_suspensions()
         if _is_stalled(memory) and any(map(_is_kill_due, _list_slots(memory))):
             _kill_worker(settings["worker_id"])
         time.sleep(_POLL_INTERVAL)
@@ -390,13 +392,47 @@ def _is_kill_due(slot: Slot) -> bool:
     return bool(min(read_clock(), expires_at) >= renewal["kill_at"])
 
 
-def _kill_expiring_handlers(memory: mmap.mmap) -> None:
+class _SubprocessStopper:
     """A stopped worker neither renews its tasks nor ends their handlers' processes."""
-    for slot in _list_slots(memory):
-        if (process_id := slot.read_process()) and (renewal := slot.read_renewal()):
-            expires_at = max(renewal["expires_at"], slot.read_expiry(Request(**renewal["request"])))
-            if read_clock() >= expires_at - min(_KILL_MARGIN, renewal["ttl"] / 3):
+
+    def __init__(self, memory: mmap.mmap) -> None:
+        self._memory = memory
+        # By slot index: the fields of the task's renewal, and the processes.
+        self._stopped_trees: dict[int, tuple[Json, ProcessTree]] = {}
+
+    def stop_expiring_handlers(self) -> None:
+        for slot in _list_slots(self._memory):
+            if not (renewal := slot.read_renewal()) or not _is_expiring(slot, renewal):
+                continue
+            if process_id := slot.read_process():
                 kill_tree(process_id, slot.read_marker(), session_id=process_id)
+            elif marker := slot.read_marker():
+                # If they were killed, a handler that resumes could complete without their work.
+                entry = renewal["request"]["fields"], ProcessTree()
+                tree = self._stopped_trees.setdefault(slot.index, entry)[1]
+                tree.update_members([], marker)
+                tree.send_signal(signal.SIGSTOP)
+
+    def end_suspensions(self) -> None:
+        """Continues the processes of a task that was renewed, and kills those of one that ended."""
+        for index, (fields, tree) in list(self._stopped_trees.items()):
+            slot = Slot(self._memory, index)
+            if not (renewal := slot.read_renewal()):
+                time.sleep(_POLL_INTERVAL)  # The worker may have been writing the record.
+                renewal = slot.read_renewal()
+            number = signal.SIGKILL
+            if renewal and renewal["request"]["fields"] == fields:
+                if _is_expiring(slot, renewal):
+                    continue
+                number = signal.SIGCONT
+            tree.update_members([])
+            tree.send_signal(number)
+            del self._stopped_trees[index]
+
+
+def _is_expiring(slot: Slot, renewal: Json) -> bool:
+    expires_at = max(renewal["expires_at"], slot.read_expiry(Request(**renewal["request"])))
+    return bool(read_clock() >= expires_at - min(_KILL_MARGIN, renewal["ttl"] / 3))
 
 
 def _kill_worker(worker_id: int) -> None:

@@ -1,7 +1,10 @@
 """Tells the threads and coroutines of an application from a library's background ones."""
 
+import contextlib
 import functools
+import importlib.metadata
 import inspect
+import re
 import sys
 import threading
 from pathlib import Path
@@ -14,7 +17,10 @@ _SCHEDULER_MODULES = ("asyncio", "gevent", "threading", "wayline._handler_work")
 def get_package(function: object) -> str:
     while isinstance(function, functools.partial):
         function = function.func
-    return str(getattr(function, "__module__", "")).partition(".")[0]
+    module = str(getattr(function, "__module__", ""))
+    if module == "__main__":  # Under `python -m`, it is part of a package.
+        module = getattr(sys.modules.get(module), "__package__", None) or module
+    return module.partition(".")[0]
 
 
 def is_application_function(function: object, handler_package: str) -> bool:
@@ -34,7 +40,24 @@ def is_called_by_application(handler_package: str) -> bool:
 
 
 def _is_application_package(package: str, handler_package: str) -> bool:
-    return package in (handler_package, "__main__") or not _is_library(package)
+    return (
+        package in (handler_package, "__main__")
+        or not _is_library(package)
+        or (_is_library(handler_package) and package in _list_sibling_packages(handler_package))
+    )
+
+
+@functools.lru_cache(maxsize=1024)
+def _list_sibling_packages(package: str) -> set[str]:
+    """Returns the top-level names of the installed distributions that have files in `package`."""
+    names: set[str] = set()
+    with contextlib.suppress(Exception):  # Another distribution's metadata can be damaged.
+        for distribution in importlib.metadata.distributions():
+            lines = (distribution.read_text("RECORD") or "").splitlines()
+            top_names = {re.split("[/.,]", line, maxsplit=1)[0] for line in lines}
+            if package in top_names:
+                names |= top_names
+    return names - {"wayline"}
 
 
 @functools.lru_cache(maxsize=1024)

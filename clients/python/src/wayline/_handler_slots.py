@@ -4,6 +4,7 @@ No call polls several queues, so each queue has its own loops, and a loop needs 
 handler. See journal/decisions/production-worker.md.
 """
 
+import math
 import threading
 from collections import Counter
 from collections.abc import Callable
@@ -13,7 +14,11 @@ from ._notifier import Notifier
 
 # A poll that has had no reply for this long has found its queue empty.
 MAX_RESERVED_POLL_DURATION = 0.5
+# A delivery that waits longer for a slot is refunded, so that another worker can have it.
 _MAX_DELIVERY_WAIT = 1.0
+# A queue whose deliveries keep finding no slot would starve, and spend its rate limit on refunds.
+_MAX_CONTENDED_DELIVERY_WAIT = 30.0
+_CONTENTION_DURATION = 300.0
 _STOP_POLL_INTERVAL = 0.25
 
 
@@ -26,6 +31,10 @@ class HandlerSlots:
         self.waiters: list[SlotUser] = []
         self.busy_queues: set[str] = set()
         self.idle_pollers: dict[str, SlotUser] = {}
+        # When a delivery of each queue last waited for longer than `_MAX_DELIVERY_WAIT`.
+        self.contention_times: dict[str, float] = {}
+        # The next poll of each of these keeps its slot, however slow the reply.
+        self.refunded_queues: set[str] = set()
 
     def count_holders(self) -> Counter[str]:
         return Counter(holder.queue_name for holder in self.holders)
@@ -85,10 +94,15 @@ class SharedSlotUser(SlotUser):
     def __init__(self, queue_name: str, slots: HandlerSlots) -> None:
         super().__init__(queue_name)
         self._slots = slots
+        self._keeps_slot = False
 
     def begin_poll(self) -> bool:
         self.has_task = False
-        return self._wait_for_turn(float("inf"))
+        has_turn = self._wait_for_turn(math.inf)
+        with self._slots.lock:
+            self._keeps_slot = self.queue_name in self._slots.refunded_queues
+            self._slots.refunded_queues.discard(self.queue_name)
+        return has_turn
 
     def release_slot(self) -> None:
         with self._slots.lock:
@@ -99,7 +113,7 @@ class SharedSlotUser(SlotUser):
         """The poll stays open, but gives up its slot."""
         slots = self._slots
         with slots.lock:
-            if self in slots.holders:
+            if self in slots.holders and not self._keeps_slot:
                 slots.holders.remove(self)
                 slots.busy_queues.discard(self.queue_name)
                 slots.idle_pollers.setdefault(self.queue_name, self)
@@ -107,11 +121,21 @@ class SharedSlotUser(SlotUser):
 
     def begin_task(self) -> bool:
         self.has_task = True
-        with self._slots.lock:
-            if self in self._slots.holders:
+        slots, started_at = self._slots, read_clock()
+        with slots.lock:
+            if self in slots.holders:
                 return True
-            self._slots.busy_queues.add(self.queue_name)
-        return self._wait_for_turn(read_clock() + _MAX_DELIVERY_WAIT)
+            slots.busy_queues.add(self.queue_name)
+            contended_at = slots.contention_times.get(self.queue_name, -math.inf)
+        is_contended = started_at < contended_at + _CONTENTION_DURATION
+        max_wait = _MAX_CONTENDED_DELIVERY_WAIT if is_contended else _MAX_DELIVERY_WAIT
+        has_slot = self._wait_for_turn(started_at + max_wait)
+        with slots.lock:
+            if read_clock() >= started_at + _MAX_DELIVERY_WAIT:
+                slots.contention_times[self.queue_name] = read_clock()
+            if not has_slot:
+                slots.refunded_queues.add(self.queue_name)
+        return has_slot
 
     def should_yield(self) -> bool:
         with self._slots.lock:

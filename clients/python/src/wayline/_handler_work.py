@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 from ._code_origin import get_package, is_application_function, is_called_by_application
 from ._fork_signals import finish_fork, prepare_fork
 from ._interrupters import is_gevent_active
-from ._pool_jobs import OWNER_ATTRIBUTE, PoolJob, is_worker_alive, record_pool_use
+from ._pool_jobs import PoolJob, PoolOwner, is_worker_alive, record_pool_creation, record_pool_use
 from ._process_marker import VARIABLE, MarkedJob, mark_fork, read_environment, read_process_file
 from ._processes import ProcessTree, ThreadChildren
 
@@ -57,7 +57,7 @@ _wrapped_functions: dict[tuple[object, str], object] = {}
 
 
 class _Greenlet(NamedTuple):
-    greenlet: Any
+    get_greenlet: "weakref.ref[Any]"
 
 
 class _TaskCreation(NamedTuple):
@@ -79,7 +79,7 @@ class _EnvironmentMarker(NamedTuple):
 
 
 class HandlerWork:
-    def __init__(self, handler: object, children: ThreadChildren) -> None:
+    def __init__(self, handler: object) -> None:
         _wrap_standard_library(is_gevent_active(), "uvloop" in sys.modules)
         self.handler_package = get_package(handler)
         self.has_marked_process = False
@@ -88,12 +88,12 @@ class HandlerWork:
         self.library_threads: list[threading.Thread] = []
         self.call_id = f"{_CALL_ID_PREFIX}-{os.getpid()}-{next(_call_numbers)}"
         self.processes = ProcessTree()
-        self.created_pools: list[object] = []
+        self._pool_owners: list[PoolOwner] = []
         self.handler_process: BaseProcess | None = None
-        self._jobs: set[object] = set()
+        self._jobs: set[object] = set()  # Each is a job, or a weak reference to one.
         self._cancelled_jobs: set[object] = set()
         self._max_job_count = 0
-        self._children = children
+        self._children = ThreadChildren()
         self._earlier_child_ids = self._children.list_ids()
 
     def record_marked_process(self) -> None:
@@ -103,14 +103,19 @@ class HandlerWork:
         self.has_marked_process = True
 
     def add_job(self, job: object) -> None:
-        self._jobs.add(job)
+        """Does not keep the job's result or pipes alive. What runs a job refers to it."""
+        is_record = isinstance(job, tuple | PoolJob)
+        self._jobs.add(job if is_record else weakref.ref(job))
         if len(self._jobs) > self._max_job_count:
-            self._jobs.difference_update([old for old in self._jobs.copy() if not _is_running(old)])
-            self._max_job_count = 2 * len(self._jobs)
+            self._remove_ended_jobs()
+
+    def add_pool(self, owner: PoolOwner) -> None:
+        self._pool_owners.append(owner)
+        self._remove_ended_jobs()  # They refer to earlier pools.
 
     def find_remaining(self) -> bool:
         """Cancels queued jobs, updates `processes`, and returns whether anything still runs."""
-        for job in self._jobs.copy():
+        for job in self._list_jobs():
             if isinstance(job, Future | threading.Timer):
                 job.cancel()
         jobs = self.update_processes()
@@ -120,7 +125,7 @@ class HandlerWork:
 
     def update_processes(self) -> list[object]:
         """Returns the running jobs."""
-        jobs = [job for job in self._jobs.copy() if _is_running(job)]
+        jobs = [job for job in self._list_jobs() if _is_running(job)]
         root_ids = [job.pid or 0 for job in jobs if isinstance(job, subprocess.Popen | BaseProcess)]
         for job in jobs:
             if isinstance(job, PoolJob):
@@ -138,7 +143,7 @@ class HandlerWork:
             session_id = self.handler_process.pid if self.handler_process else None
             self.processes.update_members(root_ids, self.call_id, session_id)
         # A terminated pool leaves its jobs' subprocesses without a parent.
-        if {getattr(pool, OWNER_ATTRIBUTE) for pool in self.created_pools} == {self.call_id}:
+        if {owner.call_id for owner in self._pool_owners} == {self.call_id}:
             self.processes.update_members([], self.get_pool_marker())
         return jobs
 
@@ -161,13 +166,27 @@ class HandlerWork:
         """Cancels each asyncio task and greenlet once. Call it after the handler has returned,
         because a second cancellation would interrupt the cleanup of those that it cancels itself.
         """
-        for job in filter(_is_running, self._jobs - self._cancelled_jobs):
+        for job in filter(_is_running, set(self._list_jobs()) - self._cancelled_jobs):
             self._cancelled_jobs.add(job)
             if isinstance(job, asyncio.Task):
                 with contextlib.suppress(RuntimeError):  # The loop is closed.
                     job.get_loop().call_soon_threadsafe(job.cancel)
-            elif isinstance(job, _Greenlet):
-                job.greenlet.kill(block=False)
+            elif isinstance(job, _Greenlet) and (greenlet := job.get_greenlet()) is not None:
+                greenlet.kill(block=False)
+
+    def cancel_paused_coroutines(self) -> None:
+        """The next task's `run_until_complete` would resume those of a loop that is not running."""
+        for job in self._list_jobs():
+            if isinstance(job, asyncio.Task) and not job.get_loop().is_running():
+                with contextlib.suppress(RuntimeError):  # The loop is closed.
+                    job.cancel()
+
+    def _list_jobs(self) -> list[object]:
+        return list(map(_resolve_job, self._jobs.copy()))
+
+    def _remove_ended_jobs(self) -> None:
+        self._jobs.difference_update([each for each in self._jobs.copy() if _has_ended(each)])
+        self._max_job_count = 2 * len(self._jobs)
 
 
 @contextlib.contextmanager
@@ -232,6 +251,15 @@ def _get_current_work() -> HandlerWork | None:
     return _current_work.get(getattr(threading.current_thread(), _THREAD_ATTRIBUTE, None))
 
 
+def _resolve_job(entry: object) -> object:
+    return entry() if isinstance(entry, weakref.ref) else entry
+
+
+def _has_ended(entry: object) -> bool:
+    job = _resolve_job(entry)
+    return job.done() if isinstance(job, asyncio.Task) else not _is_running(job)
+
+
 def _is_running(job: object) -> bool:
     match job:
         case Future():
@@ -243,7 +271,7 @@ def _is_running(job: object) -> bool:
         case _Callback():
             return not job.has_ended.is_set()
         case _Greenlet():
-            return not job.greenlet.dead
+            return (greenlet := job.get_greenlet()) is not None and not greenlet.dead
         case subprocess.Popen():
             return job.returncode is None
         case PoolJob():
@@ -318,7 +346,13 @@ def _start_thread(original: Callable[..., None], thread: threading.Thread) -> No
 
 
 def _bind_function(work: HandlerWork, function: Callable[..., object]) -> Callable[..., object]:
-    return record_work(work)(function)
+    """Reads no attribute of `function`, which can be a proxy."""
+
+    def call_function(*args: object, **kwargs: object) -> object:
+        with record_work(work):
+            return function(*args, **kwargs)
+
+    return call_function
 
 
 def _mark_function(work: HandlerWork, function: Callable[..., object]) -> Callable[..., object]:
@@ -357,9 +391,9 @@ def _submit_thread_job(
 
 def _create_pool(original: Callable[..., None], pool: object, /, *args: Any, **kwargs: Any) -> None:
     work = _get_current_work()
-    setattr(pool, OWNER_ATTRIBUTE, work.call_id if work else None)
+    owner = record_pool_creation(pool, work.call_id if work else None)
     if work:
-        work.created_pools.append(pool)
+        work.add_pool(owner)
     with _start_pool_workers(work):
         original(pool, *args, **kwargs)
 
@@ -426,7 +460,7 @@ def _submit_coroutine(
 def _record_greenlet(greenlet: Any) -> None:
     if work := _get_current_work():
         if is_called_by_application(work.handler_package):
-            work.add_job(_Greenlet(greenlet))
+            work.add_job(_Greenlet(weakref.ref(greenlet)))
         if greenlet.gr_context is None:
             greenlet.gr_context = Context()
             greenlet.gr_context.run(_current_work.set, work)

@@ -16,10 +16,12 @@ from ._protocol import (
     MAX_BATCH_BYTES,
     MAX_BATCH_COUNT,
     MAX_DELAY,
+    MAX_GROUPS_PER_REQUEST,
     MAX_INLINE_STATE_BYTES,
     MAX_KEY_BYTES,
     MAX_MESSAGE_BYTES,
     MAX_NAME_BYTES,
+    MAX_VALUE_COUNT,
     Json,
     encode_bytes,
 )
@@ -168,6 +170,9 @@ def _parse_follow_up(fields: Json) -> FollowUp:
 def check_messages(messages: list[Json]) -> None:
     """Refuses what a server refuses, whatever its data."""
     _check_size("number of messages", len(messages), MAX_BATCH_COUNT)
+    group_count = len({message["group"] for message in messages if "group" in message})
+    _check_size("number of groups in a request", group_count, MAX_GROUPS_PER_REQUEST)
+    _check_size("number of values in a request", _count_values(messages), MAX_VALUE_COUNT)
     byte_count = 0
     for message in messages:
         body = binascii.a2b_base64(message["body"])
@@ -191,6 +196,11 @@ def check_messages(messages: list[Json]) -> None:
         )
         byte_count += _check_size("byte count of the attributes", size, MAX_ATTRIBUTE_BYTES)
     _check_size("byte count of the batch", byte_count, MAX_BATCH_BYTES)
+
+
+def _count_values(value: object) -> int:
+    members = value.values() if isinstance(value, dict) else value if type(value) is list else ()
+    return 1 + sum(map(_count_values, members))
 
 
 def _check_text(name: str, text: object, max_bytes: int) -> int:

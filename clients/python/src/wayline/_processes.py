@@ -27,29 +27,25 @@ class _Process(NamedTuple):
 
 
 class ThreadChildren:
-    """The children of the thread that creates it. Each task lists them, so the file stays open."""
+    """The children of the thread that creates it."""
 
     def __init__(self) -> None:
-        self._descriptor: int | None = None
-        if not is_gevent_active():  # All greenlets share one thread.
-            with contextlib.suppress(OSError):
-                path = f"/proc/self/task/{threading.get_native_id()}/children"
-                self._descriptor = os.open(path, os.O_RDONLY)
+        # All greenlets share one thread.
+        self._path = (
+            None if is_gevent_active() else f"/proc/self/task/{threading.get_native_id()}/children"
+        )
 
     def list_ids(self) -> set[int]:
         data = b""
-        with contextlib.suppress(OSError):
-            while (descriptor := self._descriptor) is not None and (
-                chunk := os.pread(descriptor, _READ_BYTES, len(data))
-            ):
-                data += chunk
+        if self._path:
+            with contextlib.suppress(OSError):  # Each task lists them, and `open` is slower.
+                descriptor = os.open(self._path, os.O_RDONLY)
+                try:
+                    while chunk := os.read(descriptor, _READ_BYTES):
+                        data += chunk
+                finally:
+                    os.close(descriptor)
         return set(map(int, data.split()))
-
-    def close(self) -> None:
-        descriptor, self._descriptor = self._descriptor, None
-        if descriptor is not None:
-            with contextlib.suppress(OSError):  # A forked child can have closed it.
-                os.close(descriptor)
 
 
 def _list_processes() -> dict[int, _Process]:

@@ -11,7 +11,6 @@ from ._consumer import Consumer
 from ._fork_signals import record_sigterm_handler
 from ._handler_results import check_blocking
 from ._handler_slots import HandlerSlots, SharedSlotUser, SlotUser
-from ._processes import ThreadChildren
 from ._protocol import encode_duration, encode_ttl
 from ._renewer import logger
 from ._retry import RetryPolicy
@@ -91,7 +90,6 @@ def run_handlers(
                 group,
                 SharedSlotUser(name, slots) if len(registrations) > 1 else SlotUser(name),
                 backup_slot,
-                stack.enter_context(contextlib.closing(ThreadChildren())),
             ).run()
 
     loops = [functools.partial(run_loop, registration) for registration in registrations]

@@ -109,10 +109,14 @@ class Renewer:
                 slot.clear_renewal()
 
     @contextlib.contextmanager
-    def take_over(self, loss_reason: str, kill_order: KillOrder) -> Iterator[None]:
-        """Ends the lease for the application, but keeps it, unreleased, until the block ends."""
+    def take_over(self, loss_reason: str, kill_order: KillOrder) -> Iterator[Callable[[], bool]]:
+        """Ends the lease for the application, but keeps it, unreleased, until the block ends.
+
+        Yields a function that returns whether the lease is lost or suspended.
+        """
         with self._lock:
             is_held = self.peek_remaining() is not None
+            was_lost = self.get_loss_reason() is not None
             successor = Renewer(self._caller, self._name, self._request, self._ttl, self.expires_at)
             needs_release, self._needs_release = self._needs_release, False
             if is_held:
@@ -123,7 +127,7 @@ class Renewer:
             if is_held:
                 with contextlib.suppress(RuntimeError):  # The backup process then renews alone.
                     successor.start_thread()
-            yield
+            yield lambda: not successor.peek_remaining() if is_held else was_lost
         finally:
             successor.stop()
             self.expires_at, self._needs_release = successor.expires_at, needs_release

@@ -211,17 +211,18 @@ class Task(LeaseHandle):
         else:
             self._return_to_queue(error, refund_attempt=False)
 
-    def _refund_attempt(self, error: BaseException | None) -> None:
-        self._return_to_queue(error, refund_attempt=True)
+    def _refund_attempt(self, error: BaseException | None, delay: float = 0) -> None:
+        self._return_to_queue(error, refund_attempt=True, delay=delay)
 
     def _is_interrupted(self) -> bool:
         is_lost = self._renewer.get_loss_reason() is not None
         return self._was_stopped or (is_lost and not self._is_taken_over)
 
-    def _return_to_queue(self, cause: BaseException | None, *, refund_attempt: bool) -> None:
+    def _return_to_queue(
+        self, cause: BaseException | None, *, refund_attempt: bool, delay: float | None = None
+    ) -> None:
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""
         try:
-            delay = 0 if refund_attempt else None
             is_final = not refund_attempt and self._retry._is_final(cause, self._failure_count)
             self.nack(
                 delay,

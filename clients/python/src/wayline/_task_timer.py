@@ -23,7 +23,7 @@ from ._handler_results import check_finished
 from ._handler_work import HandlerWork, record_work
 from ._interrupters import HandlerInterrupt, Interrupter, create_interrupter
 from ._notifier import Notifier
-from ._processes import ThreadChildren, kill_tree
+from ._processes import kill_tree
 from ._renewer import logger
 from ._task import Task
 
@@ -60,7 +60,6 @@ class TaskTimer:
         limits: HandlerLimits,
         is_grace_period_over: Callable[[], bool] | None,
         backup_slot: Slot | None,
-        children: ThreadChildren,
     ) -> None:
         self._task = task
         self._limits = limits
@@ -71,7 +70,7 @@ class TaskTimer:
         self._timeout_at = limits.task_timeout
         if self._has_limit:
             self._timeout_at += task._renewer.read_running_clock()
-        self._work = HandlerWork(handler, children)
+        self._work = HandlerWork(handler)
         self._notifier = Notifier()
         # Each thread's decision whether the handler is overdue. The first one counts.
         self._decisions: list[bool] = []
@@ -154,11 +153,12 @@ class TaskTimer:
     def _end_abandoned_work(self, error: BaseException | None) -> None:
         """Ends what a handler has left running, unless it has succeeded or ended its task."""
         task, renewer = self._task, self._task._renewer
-        if renewer.is_inherited() or self._has_work_ended:
-            return
         loss_reason = renewer.get_loss_reason()
         has_failed = error is not None and task._needs_completion
-        if not (loss_reason or has_failed) or not self._work.find_remaining():
+        if renewer.is_inherited() or not (loss_reason or has_failed):
+            return
+        self._work.cancel_paused_coroutines()
+        if self._has_work_ended or not self._work.find_remaining():
             return
         cause = (loss_reason or format_error(error))[:_MAX_KILL_ERROR_LENGTH]
         order = KillOrder(
@@ -168,9 +168,9 @@ class TaskTimer:
         )
         task._is_taken_over = loss_reason is None
         try:
-            with renewer.take_over("its handler has failed", order):
-                self._work.signal_processes(signal.SIGKILL if loss_reason else signal.SIGTERM)
-                self._wait_and_kill(read_clock() + self._limits.kill_delay, cause)
+            with renewer.take_over("its handler has failed", order) as has_lapsed:
+                self._work.signal_processes(signal.SIGKILL if has_lapsed() else signal.SIGTERM)
+                self._wait_and_kill(read_clock() + self._limits.kill_delay, cause, has_lapsed)
         except BaseException:
             self._work.processes.send_signal(signal.SIGKILL)  # The process is about to exit.
             raise
@@ -209,7 +209,8 @@ class TaskTimer:
         Meanwhile another worker can get the key, so subprocesses are stopped while the lease is
         suspended, and killed once it is lost.
         """
-        renewer, deadline, are_stopped = self._task._renewer, math.inf, False
+        renewer, deadline = self._task._renewer, math.inf
+        are_stopped = False
         try:
             while (remaining := min(self._get_remaining(), deadline - read_clock())) > 0:
                 if self._has_returned or self._is_grace_period_over():
@@ -225,18 +226,26 @@ class TaskTimer:
                     are_stopped = True
                     self._work.update_processes()
                     self._work.processes.send_signal(signal.SIGSTOP)
-                elif are_stopped:
+                elif are_stopped and validity != 0:
                     are_stopped = False
-                    self._work.processes.send_signal(signal.SIGCONT)
+                    self._end_suspension()
                 duration = min(remaining, validity or math.inf, _MAX_WAIT_DURATION)
                 self._notifier.wait_for(
                     lambda: self._has_returned, max(duration, _MIN_WAIT_DURATION)
                 )
         finally:
             if are_stopped:
-                number = signal.SIGKILL if renewer.get_loss_reason() else signal.SIGCONT
-                self._work.processes.send_signal(number)
+                if self._has_returned and True not in self._decisions:
+                    renewer.wait_for_resumption()  # So does the completion. A failure ends it.
+                self._end_suspension()
         return remaining
+
+    def _end_suspension(self) -> None:
+        """Continues the stopped subprocesses only if a renewal has succeeded since the lapse."""
+        renewer = self._task._renewer
+        is_resumed = renewer.expires_at > read_clock()
+        is_kept = is_resumed and (self._task._is_taken_over or not renewer.get_loss_reason())
+        self._work.processes.send_signal(signal.SIGCONT if is_kept else signal.SIGKILL)
 
     def _watch_handler(self) -> None:
         remaining = self._wait_for_limit()
@@ -251,8 +260,8 @@ class TaskTimer:
         try:
             with self._task._renewer.take_over(
                 str(self._error), self._create_timeout_order(kill_delay)
-            ):
-                self._end_work(read_clock() + kill_delay)
+            ) as has_lapsed:
+                self._end_work(read_clock() + kill_delay, has_lapsed)
         finally:
             self._has_work_ended = True
             self._notifier.notify_all()
@@ -261,7 +270,7 @@ class TaskTimer:
         error = f"TimeoutError: {self._error}, and did not end, so its process was killed"
         return KillOrder(delay, error, refund_attempt=self._task._was_stopped)
 
-    def _end_work(self, exit_at: float) -> None:
+    def _end_work(self, exit_at: float, has_lapsed: Callable[[], bool]) -> None:
         """Returns once the handler has returned, and nothing that it started still runs."""
         for thread in self._work.library_threads:
             self._work.add_job(thread)
@@ -269,10 +278,10 @@ class TaskTimer:
         self._task._is_taken_over = True
         self._work.terminate_own_pools()  # Before the handler's cleanup can do so concurrently.
         self._interrupter.send_interrupt()
-        self._work.processes.send_signal(signal.SIGTERM)
-        self._wait_and_kill(exit_at, str(self._error))
+        self._work.processes.send_signal(signal.SIGKILL if has_lapsed() else signal.SIGTERM)
+        self._wait_and_kill(exit_at, str(self._error), has_lapsed)
 
-    def _wait_and_kill(self, exit_at: float, cause: str) -> None:
+    def _wait_and_kill(self, exit_at: float, cause: str, has_lapsed: Callable[[], bool]) -> None:
         kill_at = read_clock() + min(_MAX_TERMINATION_DURATION, self._limits.kill_delay / 2)
         is_reported = False
         while True:
@@ -284,6 +293,8 @@ class TaskTimer:
                 self._work.cancel_coroutines()
             if not self._work.find_remaining() and has_returned:
                 return
+            if has_lapsed():  # Another worker may have the key.
+                self._work.signal_processes(signal.SIGKILL)
             if read_clock() >= kill_at:
                 # The process's end would free the key beside a subprocess of another user.
                 if self._work.signal_processes(signal.SIGKILL) and read_clock() >= exit_at:

@@ -13,11 +13,16 @@ from ._background import REFUND_TIMEOUT, ThreadStartError, run_cleanup, start_th
 from ._backup import Slot
 from ._clock import jitter, read_clock
 from ._consumer import Consumer
-from ._errors import AccessDeniedError, DataCorruptedError, OutcomeUnknownError, UnavailableError
+from ._errors import (
+    AccessDeniedError,
+    DataCorruptedError,
+    GroupClosedError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
 from ._handler_results import DeferredWorkError, create_completion
 from ._handler_slots import MAX_RESERVED_POLL_DURATION, SlotUser
 from ._notifier import Notifier
-from ._processes import ThreadChildren
 from ._renewer import logger
 from ._retry import RetryPolicy
 from ._task import Task
@@ -43,7 +48,6 @@ class WorkerLoop:
     group: WorkerGroup
     slot_user: SlotUser
     backup_slot: Slot | None
-    children: ThreadChildren
     _polled_task: Task | None = None  # Set until the task's `with` block owns it.
 
     def run(self) -> None:
@@ -78,7 +82,9 @@ class WorkerLoop:
                     task.key,
                     self.queue_name,
                 )
-                if not task._is_interrupted():
+                # A cancelled group says nothing about this machine.
+                is_cancelled = task.is_cancelled or isinstance(error, GroupClosedError)
+                if not task._is_interrupted() and not is_cancelled:
                     self.slot_user.release_slot()
                     self.group.pause_after_failure(self.queue_name, task.message_id)
                 task = None
@@ -110,14 +116,15 @@ class WorkerLoop:
         def run_poll() -> Task | None:
             nonlocal has_ended
             try:
-                return self.consumer.receive_task(self.visibility, _POLL_DURATION)
+                with self.group.record_poll(self.queue_name, _POLL_DURATION):
+                    return self.consumer.receive_task(self.visibility, _POLL_DURATION)
             finally:
                 has_ended = True
                 notifier.notify_all()
 
         def refund_late_task() -> None:
             if task := poll.result():
-                task._refund_attempt(None)
+                self._refund_unused_task(task)
 
         poll: Future[Task | None] = Future()
         empty_at = read_clock() + MAX_RESERVED_POLL_DURATION
@@ -136,6 +143,11 @@ class WorkerLoop:
         run_cleanup(refund_late_task)
         return None
 
+    def _refund_unused_task(self, task: Task) -> None:
+        """After a stop, each open poll would otherwise receive and refund it in turn."""
+        delay = 0 if self.group.is_active() else self.group.get_remaining_poll_time(self.queue_name)
+        task._refund_attempt(None, delay)
+
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task, contextlib.ExitStack() as reservation:
@@ -149,14 +161,12 @@ class WorkerLoop:
                 reservation.enter_context(self.reserve_process(task, self.group.is_active))
             # After a stop, its handler could outlast the grace period.
             if not has_slot or not self.group.is_active() or task._is_interrupted():
-                task._refund_attempt(None)
+                self._refund_unused_task(task)
                 return None
             try:
                 has_grace_period = self.group.grace_period is not None
                 is_over = self.group.is_grace_period_over if has_grace_period else None
-                timer = TaskTimer(
-                    task, self.handler, self.limits, is_over, self.backup_slot, self.children
-                )
+                timer = TaskTimer(task, self.handler, self.limits, is_over, self.backup_slot)
                 result = timer.call_handler()
                 if not task._needs_completion or task._renewer.is_inherited():
                     return None

@@ -1,10 +1,11 @@
 """What the loops of one worker share: their threads, stop and backoff."""
 
+import contextlib
 import math
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from ._clock import jitter, read_clock
 from ._notifier import Notifier
@@ -13,6 +14,7 @@ _FAILURES_BEFORE_PAUSE = 3
 _MAX_DOUBLING_COUNT = 6
 _FIRST_PAUSE = 0.5
 _STOP_POLL_INTERVAL = 0.25
+_POLL_MARGIN = 0.25  # A poll's wait starts when it reaches a server.
 
 
 class WorkerGroup:
@@ -21,6 +23,7 @@ class WorkerGroup:
         self.grace_period = grace_period
         self._stopped_at = math.inf
         self._errors: list[BaseException] = []
+        self._open_polls: dict[object, tuple[str, float]] = {}  # Each one's queue and end.
         # Each queue's messages that failed since its last success. A repeated failure counts once.
         self._failed_message_ids: defaultdict[str, set[str]] = defaultdict(set)
 
@@ -72,6 +75,18 @@ class WorkerGroup:
             return False
         self._stopped_at = min(self._stopped_at, read_clock())
         return read_clock() >= self._stopped_at + self.grace_period
+
+    @contextlib.contextmanager
+    def record_poll(self, queue_name: str, duration: float) -> Iterator[None]:
+        self._open_polls[poll := object()] = queue_name, read_clock() + duration + _POLL_MARGIN
+        try:
+            yield
+        finally:
+            del self._open_polls[poll]
+
+    def get_remaining_poll_time(self, queue_name: str) -> float:
+        ends = [end for name, end in self._open_polls.copy().values() if name == queue_name]
+        return max([0.0, *(end - read_clock() for end in ends)])
 
     def pause_loop(self, duration: float) -> None:
         """Sleeps for `duration` seconds, or until the group stops."""

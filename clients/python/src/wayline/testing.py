@@ -1,12 +1,14 @@
 """Runs a handler in a unit test, on a real `Task` and without a server."""
 
 import asyncio
+import contextvars
 import inspect
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, cast
 
 from . import aio
+from ._background import start_thread
 from ._caller import Caller
 from ._clock import read_clock
 from ._handler_results import check_finished, create_completion
@@ -76,13 +78,31 @@ class HandlerTester:
         try:
             with task:
                 self._task = task
-                if inspect.iscoroutinefunction(self._handler):
-                    result = asyncio.run(self._handler(aio.Task(task)))
-                else:
-                    result = self._handler(task)
+                result = self._call_handler(task)
                 check_finished(result)
                 if task._needs_completion:
                     task._send_completion(create_completion(result))
         finally:
             self._task = None
         return self.last_attempt
+
+    def _call_handler(self, task: Task) -> object:
+        """Only a call shows that a lambda is async. Its first coroutine has the blocking task."""
+        handler = self._handler
+        if not any(map(inspect.iscoroutinefunction, [handler, type(handler).__call__])):
+            result = handler(task)
+            if not inspect.iscoroutine(result):
+                return result
+            result.close()
+
+        async def await_handler() -> object:
+            return await cast(Awaitable[object], handler(aio.Task(task)))
+
+        try:
+            asyncio.get_running_loop()
+        except RuntimeError:
+            pass
+        else:  # The test is async itself.
+            run = contextvars.copy_context().run
+            return start_thread(lambda: run(asyncio.run, await_handler())).result()
+        return asyncio.run(await_handler())
