@@ -71,9 +71,6 @@ public final class BatchAppender {
       }
       firstOpenSequence = partition.allocateSequences(located.batch.getMessageCount()) - openCount;
       openBatches.add(located);
-      if (located.batch.hasMove()) {
-        mover.recordArrival(located.batch);
-      }
       openBytes += located.batch.getData().size();
       openCount += located.batch.getMessageCount();
     }
@@ -100,6 +97,8 @@ public final class BatchAppender {
       batch.setTraits(first.batch.getTraits());
     }
     if (first.batch.hasMove()) {
+      // Not earlier: a search that sees the arrival in the totals must also count its messages.
+      mover.recordArrival(first.batch);
       Move move = first.batch.getMove();
       batch
           .setOrigin(move.getOrigin())
