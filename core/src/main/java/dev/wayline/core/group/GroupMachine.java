@@ -222,9 +222,9 @@ final class GroupMachine {
   /** Frees a group that was abandoned: an empty open one, or a cancelled one that cannot end. */
   void onIdleTimeout() {
     Group group = getGroup();
-    if (GroupRules.getMemberPhase(group) == GroupPhase.CANCELLED
-        && GroupRules.hasOnlyMessagesInTransit(summary)) {
-      // After this long, a recovery must have lost them, or its follow-ups are damaged.
+    // Once the group has ended, no partition would drop a message that is still in transit.
+    if (GroupRules.getMemberPhase(group) == GroupPhase.CANCELLED && GroupRules.isEmpty(summary)) {
+      // After this long, its cancel follow-ups must be damaged.
       storeEnd(ByteString.EMPTY);
     } else if (group.getPhase() == GroupPhase.OPEN && GroupRules.isEmpty(summary)) {
       cancelGroup(GroupRules.IDLE_REASON);

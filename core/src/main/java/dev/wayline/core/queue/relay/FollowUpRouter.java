@@ -20,7 +20,7 @@ import java.util.TreeMap;
 
 /**
  * Selects the partitions of follow-ups: for tasks, by key if they are many or that finds the key's
- * shard; otherwise this root if possible.
+ * shard; otherwise this root if possible. The catalog's all go to partition 0.
  */
 final class FollowUpRouter {
   /** A source keeps one destination for this long, so that its relays are few and large. */
@@ -44,6 +44,11 @@ final class FollowUpRouter {
 
   void routeBatch(FollowUps.Batch batch, Sink sink) {
     QueueRoutes routes = getRoutes(batch);
+    // A schedule's tasks must arrive in order, and cached routes may not show an `ordered_by_key`.
+    if (root.getId().kind() == RootRef.Kind.CATALOG) {
+      sink.acceptBatches(routes, 0, batch.getBatches(), batch.getMessageCount());
+      return;
+    }
     int count = routes.entry().getPartitionCount();
     boolean isShard = root.getId().kind() == RootRef.Kind.SHARD;
     int localIndex = isShard ? routes.getIndexIn(root.getId()) : count;
