@@ -478,14 +478,29 @@ def test_stopped_worker_hides_a_refunded_task_from_its_open_polls(fake, queue, m
         stop.set()
         return {"messages": [{**DELIVERY, "valid_for_ms": 600_000}]}
 
-    def reply_after_refund():
-        wait_until(lambda: fake.requests["nack"])
-        return {}
+    def deliver_if_refunded():
+        stop.wait()
+        time.sleep(1)
+        return {"messages": [DELIVERY] if fake.requests["nack"] else []}
 
-    fake.set_replies("dequeue", deliver_after_stop, reply_after_refund)
+    fake.set_replies("dequeue", deliver_after_stop, deliver_if_refunded)
     queue.run_worker(print, stop=stop, concurrency=2, visibility=600)
     assert fake.get_values("nack", "refund_attempt") == [True]
-    assert fake.get_values("nack", "delay_ms")[0] > 400_000
+
+
+@pytest.mark.parametrize("method", ["read_progress", "download_progress"])
+def test_progress_is_refused_after_a_loss_during_its_read(fake, queue, tmp_path, method):
+    def reply_after_loss():
+        task._renewer.stop("another client has the key")
+        headers = {"Wayline-Sha256": hashlib.sha256(b"other").hexdigest(), "Wayline-Version": 2}
+        return Reply(b"other", headers=headers)
+
+    state = {"version": 1, "sha256": "", "is_progress": True}
+    fake.set_replies("dequeue", {"messages": [{**DELIVERY, "state": state}]})
+    fake.set_replies("state", reply_after_loss)
+    task = queue.receive_task()
+    with pytest.raises(wayline.LeaseLostError):
+        getattr(task, method)(*[tmp_path / "state"] * (method == "download_progress"))
 
 
 def loop_forever():

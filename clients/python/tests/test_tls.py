@@ -1,5 +1,6 @@
 """Bearer tokens and mutual TLS, against a real server."""
 
+import contextlib
 import json
 import ssl
 import subprocess
@@ -168,7 +169,10 @@ def test_changed_files_apply_to_an_open_client(endpoint, directory, tmp_path, mo
             assert client.get_lease("etl/unused").token == 0
 
 
-def test_another_endpoint_resumes_the_session(endpoint, directory):
+@pytest.mark.parametrize(("bearer_token", "is_resumed"), [(BEARER_TOKEN, True), ("wrong", False)])
+def test_another_endpoint_resumes_the_session_unless_it_was_refused(
+    endpoint, directory, bearer_token, is_resumed
+):
     sockets = []
 
     class RecordingSocket(ssl.SSLSocket):
@@ -180,9 +184,12 @@ def test_another_endpoint_resumes_the_session(endpoint, directory):
     context.load_cert_chain(directory / "client.pem", directory / "client.key")
     context.sslsocket_class = RecordingSocket
     endpoints = [endpoint, endpoint.replace("127.0.0.1", "localhost")]
-    with wayline.Client(endpoints, tls=context, bearer_token=BEARER_TOKEN) as client:
-        client.get_lease("etl/a")
-        client._caller._endpoints.reverse()
-        client.get_lease("etl/a")
+    with wayline.Client(endpoints, tls=context, bearer_token=bearer_token) as client:
+        for _ in endpoints:
+            with (
+                contextlib.nullcontext() if is_resumed else pytest.raises(wayline.AccessDeniedError)
+            ):
+                client.get_lease("etl/a")
+            client._caller._endpoints.reverse()
     assert {host for host, _ in sockets} == {"127.0.0.1", "localhost"}
-    assert [is_reused for _, is_reused in sockets] == [False, True]
+    assert [is_reused for _, is_reused in sockets] == [False, is_resumed]

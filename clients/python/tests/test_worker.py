@@ -150,12 +150,14 @@ def refunded_slot_users(monkeypatch):
 
 
 def test_poll_after_a_refund_keeps_its_slot(refunded_slot_users):
-    slots, bulk, starved = refunded_slot_users
-    bulk.release_slot()
-    for expected_holders in [starved], []:
-        assert starved.begin_poll()
-        starved.record_empty_queue()
-        assert slots.holders == expected_holders
+    _, _, starved = refunded_slot_users
+    assert [starved.get_reserved_duration() for _ in range(2)] == [float("inf"), 0.5]
+
+
+def test_poll_after_a_slow_completion_keeps_its_slot_longer():
+    user = SharedSlotUser("slow", HandlerSlots(1, lambda: True))
+    user.record_completion(1)
+    assert [user.get_reserved_duration() for _ in range(2)] == [3, 0.5]
 
 
 def test_delivery_after_a_refund_waits_for_a_slot(refunded_slot_users):

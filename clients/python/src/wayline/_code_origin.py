@@ -27,7 +27,8 @@ def is_application_function(function: object, handler_package: str) -> bool:
     return _is_application_package(get_package(function), handler_package)
 
 
-def is_called_by_application(handler_package: str) -> bool:
+def is_called_by_application(handler_package: str, *, default: bool = False) -> bool:
+    """Returns `default` if the stack has only the frames of schedulers."""
     frame = inspect.currentframe()
     while frame and (frame := frame.f_back):
         module = str(frame.f_globals.get("__name__"))
@@ -36,7 +37,7 @@ def is_called_by_application(handler_package: str) -> bool:
             break
         if module not in _SCHEDULER_MODULES and package not in _SCHEDULER_MODULES:
             return _is_application_package(package, handler_package)
-    return False
+    return default
 
 
 def _is_application_package(package: str, handler_package: str) -> bool:

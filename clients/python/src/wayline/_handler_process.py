@@ -6,6 +6,7 @@ The task stays in the worker's process, which renews it and performs the child's
 import contextlib
 import inspect
 import multiprocessing
+import os
 import pickle
 import signal
 import threading
@@ -95,6 +96,8 @@ class _Child:
         # A fork would inherit the locks of the worker's other threads.
         context = multiprocessing.get_context("spawn")
         self._connection, child_connection = context.Pipe()
+        for each in self._connection, child_connection:  # Those of gevent do not block.
+            os.set_blocking(each.fileno(), True)
         self._cancellations, child_cancellations = context.Pipe(duplex=False)
         child_lifeline, self._lifeline = context.Pipe(duplex=False)
         self.process = context.Process(

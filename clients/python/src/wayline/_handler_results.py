@@ -26,7 +26,9 @@ from types import (
     ModuleType,
     SimpleNamespace,
 )
+from typing import Any
 
+from ._gevent import get_gevent_result, is_gevent_future, is_gevent_group
 from ._lease import LeaseHandle
 from ._models import Completion, FollowUp
 
@@ -150,7 +152,7 @@ def _iterate_leaves(result: object) -> Iterator[tuple[object, bool]]:
             remaining.extend((member, is_in_report) for member in members)
 
 
-def _list_members(value: object, *, ignores_failure: bool) -> Iterable[object] | None:
+def _list_members(value: Any, *, ignores_failure: bool) -> Iterable[object] | None:
     """Returns the members of a container or the result of a finished future, else None."""
     match value:
         case Future() | asyncio.Future() if value.done():
@@ -158,6 +160,13 @@ def _list_members(value: object, *, ignores_failure: bool) -> Iterable[object] |
             return [] if is_ignored else [value.result()]
         case AsyncResult() if value.ready():
             return [] if ignores_failure and not value.successful() else [value.get()]
+        case _ if is_gevent_future(value) and value.ready() and not isinstance(value, Iterator):
+            try:
+                return [get_gevent_result(value)]
+            except Exception:
+                if ignores_failure:
+                    return []
+                raise
         case dict():  # Another mapping, or an overridden method, can do I/O.
             return [*dict.keys(value), *dict.values(value)]
         case list() | tuple():
@@ -165,12 +174,16 @@ def _list_members(value: object, *, ignores_failure: bool) -> Iterable[object] |
     return value if isinstance(value, _REPORT_TYPES) else None
 
 
-def _is_running(value: object) -> bool:
+def _is_running(value: Any) -> bool:
     match value:
         case threading.Thread() | BaseProcess():
             return value.is_alive()
         case subprocess.Popen():
             return value.returncode is None
+        case _ if is_gevent_future(value):
+            return not value.ready()
+        case _ if is_gevent_group(value):
+            return len(value) > 0
     return isinstance(value, Future | AsyncResult) or inspect.isawaitable(value)
 
 

@@ -12,8 +12,10 @@ from collections.abc import Callable
 from ._clock import read_clock
 from ._notifier import Notifier
 
-# A poll that has had no reply for this long has found its queue empty.
-MAX_RESERVED_POLL_DURATION = 0.5
+# A poll that has had no reply for this long has found its queue empty, unless the store is slow.
+_MIN_RESERVED_POLL_DURATION = 0.5
+# A task's dequeue takes up to this many times as long as a completion.
+_DEQUEUE_LATENCY_FACTOR = 3
 # A delivery that waits longer for a slot is refunded, so that another worker can have it.
 _MAX_DELIVERY_WAIT = 1.0
 # A queue whose deliveries keep finding no slot would starve, and spend its rate limit on refunds.
@@ -33,8 +35,8 @@ class HandlerSlots:
         self.idle_pollers: dict[str, SlotUser] = {}
         # When a delivery of each queue last waited for longer than `_MAX_DELIVERY_WAIT`.
         self.contention_times: dict[str, float] = {}
-        # The next poll of each of these keeps its slot, however slow the reply.
-        self.refunded_queues: set[str] = set()
+        # For how long the next poll of a queue keeps its slot, if it is likely to need longer.
+        self.reserved_durations: dict[str, float] = {}
 
     def count_holders(self) -> Counter[str]:
         return Counter(holder.queue_name for holder in self.holders)
@@ -82,6 +84,13 @@ class SlotUser:
     def record_empty_queue(self) -> None:
         pass
 
+    def record_completion(self, duration: float) -> None:
+        pass
+
+    def get_reserved_duration(self) -> float:
+        """Returns the time after which a poll without a reply calls `record_empty_queue`."""
+        return math.inf
+
     def begin_task(self) -> bool:
         """Returns False if other queues' tasks have taken every slot during the poll."""
         return True
@@ -94,15 +103,17 @@ class SharedSlotUser(SlotUser):
     def __init__(self, queue_name: str, slots: HandlerSlots) -> None:
         super().__init__(queue_name)
         self._slots = slots
-        self._keeps_slot = False
 
     def begin_poll(self) -> bool:
         self.has_task = False
-        has_turn = self._wait_for_turn(math.inf)
-        with self._slots.lock:
-            self._keeps_slot = self.queue_name in self._slots.refunded_queues
-            self._slots.refunded_queues.discard(self.queue_name)
-        return has_turn
+        return self._wait_for_turn(math.inf)
+
+    def record_completion(self, duration: float) -> None:
+        self._slots.reserved_durations[self.queue_name] = _DEQUEUE_LATENCY_FACTOR * duration
+
+    def get_reserved_duration(self) -> float:
+        duration = self._slots.reserved_durations.pop(self.queue_name, 0)
+        return max(duration, _MIN_RESERVED_POLL_DURATION)
 
     def release_slot(self) -> None:
         with self._slots.lock:
@@ -113,7 +124,7 @@ class SharedSlotUser(SlotUser):
         """The poll stays open, but gives up its slot."""
         slots = self._slots
         with slots.lock:
-            if self in slots.holders and not self._keeps_slot:
+            if self in slots.holders:
                 slots.holders.remove(self)
                 slots.busy_queues.discard(self.queue_name)
                 slots.idle_pollers.setdefault(self.queue_name, self)
@@ -134,7 +145,7 @@ class SharedSlotUser(SlotUser):
             if read_clock() >= started_at + _MAX_DELIVERY_WAIT:
                 slots.contention_times[self.queue_name] = read_clock()
             if not has_slot:
-                slots.refunded_queues.add(self.queue_name)
+                slots.reserved_durations[self.queue_name] = math.inf
         return has_slot
 
     def should_yield(self) -> bool:

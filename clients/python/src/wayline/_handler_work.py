@@ -26,12 +26,13 @@ from typing import Any, NamedTuple
 
 from ._code_origin import get_package, is_application_function, is_called_by_application
 from ._fork_signals import finish_fork, prepare_fork
-from ._interrupters import is_gevent_active
+from ._gevent import is_gevent_active, is_gevent_future
 from ._pool_jobs import PoolJob, PoolOwner, is_worker_alive, record_pool_creation, record_pool_use
 from ._process_marker import VARIABLE, MarkedJob, mark_fork, read_environment, read_process_file
 from ._processes import ProcessTree, ThreadChildren
 
 _THREAD_ATTRIBUTE = "_wayline_work"
+_JOB_ATTRIBUTE = "_wayline_is_job"
 _MARKER_ATTRIBUTE = "_wayline_marker"
 _POOL_THREAD_ATTRIBUTE = "_wayline_is_pool_thread"
 _POPEN_ENV_INDEX = 10
@@ -260,7 +261,7 @@ def _has_ended(entry: object) -> bool:
     return job.done() if isinstance(job, asyncio.Task) else not _is_running(job)
 
 
-def _is_running(job: object) -> bool:
+def _is_running(job: Any) -> bool:
     match job:
         case Future():
             return not job.done()
@@ -278,7 +279,7 @@ def _is_running(job: object) -> bool:
             return job.is_running()
         case threading.Thread() | BaseProcess():
             return is_worker_alive(job)
-    return False
+    return is_gevent_future(job) and not job.ready()
 
 
 def _mark_environment(work: HandlerWork, options: dict[str, Any]) -> None:
@@ -457,9 +458,26 @@ def _submit_coroutine(
     return future
 
 
+def _is_spawned_by_application(work: HandlerWork) -> bool:
+    """The `map` of a pool spawns its jobs from greenlets that run only gevent's code."""
+    spawner = importlib.import_module("gevent").getcurrent()
+    return is_called_by_application(work.handler_package, default=hasattr(spawner, _JOB_ATTRIBUTE))
+
+
+def _spawn_native_job(
+    original: Callable[..., object], pool: object, /, func: Any, *args: Any, **kwargs: Any
+) -> object:
+    if not (work := _get_current_work()) or not _is_spawned_by_application(work):
+        return original(pool, func, *args, **kwargs)
+    result = original(pool, _bind_function(work, func), *args, **kwargs)
+    work.add_job(result)
+    return result
+
+
 def _record_greenlet(greenlet: Any) -> None:
     if work := _get_current_work():
-        if is_called_by_application(work.handler_package):
+        if _is_spawned_by_application(work):
+            setattr(greenlet, _JOB_ATTRIBUTE, True)
             work.add_job(_Greenlet(weakref.ref(greenlet)))
         if greenlet.gr_context is None:
             greenlet.gr_context = Context()
@@ -475,6 +493,8 @@ def _wrap_standard_library(uses_gevent: bool, uses_uvloop: bool) -> None:
         _wrap_method(loop_type, "subprocess_shell", _start_loop_subprocess)
     if uses_gevent:  # It keeps its callbacks in a set.
         importlib.import_module("gevent").Greenlet.add_spawn_callback(_record_greenlet)
+        pool_type = importlib.import_module("gevent.threadpool").ThreadPool
+        _wrap_method(pool_type, "spawn", _spawn_native_job)
     _wrap_method(asyncio.BaseEventLoop, "create_task", _create_task)
     _wrap_method(subprocess.Popen, "__init__", _create_popen)
     _wrap_method(BaseProcess, "start", _start_process)

@@ -4,7 +4,6 @@ import contextlib
 import importlib
 import math
 import signal
-import sys
 import threading
 from collections.abc import Callable
 from types import FrameType
@@ -12,6 +11,7 @@ from typing import Any, ClassVar
 
 from ._clock import read_clock
 from ._frames import get_thread_frame
+from ._gevent import is_gevent_active
 from ._locks import create_reentrant_lock
 
 _MAX_INTERRUPT_DELAY = 2.0
@@ -145,11 +145,6 @@ class _GreenletInterrupter(Interrupter):
         current = self._instances_by_greenlet.get(self._gevent.getcurrent())
         if current and current._is_overdue() and current._can_raise_in(frame):
             raise current._create_error_type()
-
-
-def is_gevent_active() -> bool:
-    monkey = sys.modules.get("gevent.monkey")
-    return monkey is not None and bool(monkey.is_module_patched("threading"))
 
 
 def create_interrupter(is_overdue: Callable[[], bool]) -> Interrupter:

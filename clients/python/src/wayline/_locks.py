@@ -5,6 +5,8 @@ import sys
 import threading
 from contextlib import AbstractContextManager
 
+from ._gevent import is_gevent_active
+
 
 class _InterruptSafeLock(_thread.RLock):  # type: ignore[misc]
     def __enter__(self) -> bool:  # type: ignore[override]
@@ -24,4 +26,6 @@ def create_reentrant_lock() -> AbstractContextManager[bool, None]:
 
     Python 3.14 can raise one between a C `__enter__` and its block, but not after a Python one.
     """
-    return _InterruptSafeLock() if sys.version_info >= (3, 14) else threading.RLock()
+    # All greenlets would own a lock of `_thread` together.
+    is_needed = sys.version_info >= (3, 14) and not is_gevent_active()
+    return _InterruptSafeLock() if is_needed else threading.RLock()

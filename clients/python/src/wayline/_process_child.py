@@ -86,6 +86,7 @@ class _CallChannel:
             if not self._connection:
                 raise LeaseLostError("the task's handler has returned", "FENCED")
             self._connection.send_bytes(request)
+            self._connection.poll(None)  # Under gevent, this lets other greenlets run.
             return self._connection.recv()
         except Exception as error:
             return Failure(error, "", [])

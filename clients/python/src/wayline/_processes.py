@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from ._interrupters import is_gevent_active
+from ._gevent import is_gevent_active
 from ._process_marker import has_marker, has_variable, read_process_file
 
 BACKUP_VARIABLE = "WAYLINE_BACKUP_SETTINGS"

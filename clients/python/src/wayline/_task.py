@@ -91,11 +91,16 @@ class Task(LeaseHandle):
         Resume from this. `read_state` also returns what the key's other tasks have written.
         """
         state = self.read_state()
+        self._renewer.check_valid()  # After a lapse during the read, it could be the next holder's.
         return state if self._is_progress(state) else None
 
     def download_progress(self, path: str | os.PathLike[str]) -> StateInfo | None:
         """Like `download_state`, for the state that an earlier attempt of this message wrote."""
-        return self.download_state(path) if self._has_progress else None
+        if not self._has_progress:
+            return None
+        state = self.download_state(path)
+        self._renewer.check_valid()  # As in `read_progress`.
+        return state
 
     def complete(
         self, state: _state.StateSource | None = None, *, follow_ups: Iterable[FollowUp] = ()
@@ -211,18 +216,17 @@ class Task(LeaseHandle):
         else:
             self._return_to_queue(error, refund_attempt=False)
 
-    def _refund_attempt(self, error: BaseException | None, delay: float = 0) -> None:
-        self._return_to_queue(error, refund_attempt=True, delay=delay)
+    def _refund_attempt(self, error: BaseException | None) -> None:
+        self._return_to_queue(error, refund_attempt=True)
 
     def _is_interrupted(self) -> bool:
         is_lost = self._renewer.get_loss_reason() is not None
         return self._was_stopped or (is_lost and not self._is_taken_over)
 
-    def _return_to_queue(
-        self, cause: BaseException | None, *, refund_attempt: bool, delay: float | None = None
-    ) -> None:
+    def _return_to_queue(self, cause: BaseException | None, *, refund_attempt: bool) -> None:
         """Like `nack`, but logs a failure, which would hide the exception that is in flight."""
         try:
+            delay = 0 if refund_attempt else None
             is_final = not refund_attempt and self._retry._is_final(cause, self._failure_count)
             self.nack(
                 delay,

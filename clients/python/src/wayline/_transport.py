@@ -181,6 +181,9 @@ class TlsSessions:
         latest = self._latest
         return latest[1] if latest and latest[0] is context else None
 
+    def forget_session(self) -> None:
+        self._latest = None
+
     def save_session(self, connection: _Connection) -> None:
         if connection.unsaved_tls:
             (context, tls_socket), connection.unsaved_tls = connection.unsaved_tls, None
@@ -251,7 +254,8 @@ class Endpoint:
                 failure = None if http_response.status == 200 else response.read_failure()
                 if failure is None:
                     yield response
-        except AttemptError:
+        except AttemptError as error:
+            self._record_refusal(error)
             self._leave_server(connection)
             self.close()  # Each idle connection to a frozen server would cost another timeout.
             raise
@@ -263,7 +267,13 @@ class Endpoint:
         else:
             self._idle_connections.append(connection)
         if failure is not None:
+            self._record_refusal(failure)
             raise failure
+
+    def _record_refusal(self, failure: AttemptError) -> None:
+        """A resumed session has its first certificate, which the context may have replaced."""
+        if failure.error.code in ("CERTIFICATE_REFUSED", "UNAUTHENTICATED"):
+            self._tls_sessions.forget_session()
 
     def close(self) -> None:
         # No socket is polled, because the collector may have finalized it before this endpoint.

@@ -21,7 +21,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._handler_results import DeferredWorkError, create_completion
-from ._handler_slots import MAX_RESERVED_POLL_DURATION, SlotUser
+from ._handler_slots import SlotUser
 from ._notifier import Notifier
 from ._renewer import logger
 from ._retry import RetryPolicy
@@ -124,10 +124,10 @@ class WorkerLoop:
 
         def refund_late_task() -> None:
             if task := poll.result():
-                self._refund_unused_task(task)
+                task._refund_attempt(None)
 
         poll: Future[Task | None] = Future()
-        empty_at = read_clock() + MAX_RESERVED_POLL_DURATION
+        empty_at = read_clock() + self.slot_user.get_reserved_duration()
         try:
             start_thread(run_poll, poll)
             while not has_ended and self.group.is_active():
@@ -143,11 +143,6 @@ class WorkerLoop:
         run_cleanup(refund_late_task)
         return None
 
-    def _refund_unused_task(self, task: Task) -> None:
-        """After a stop, each open poll would otherwise receive and refund it in turn."""
-        delay = 0 if self.group.is_active() else self.group.get_remaining_poll_time(self.queue_name)
-        task._refund_attempt(None, delay)
-
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
         with task, contextlib.ExitStack() as reservation:
@@ -161,7 +156,9 @@ class WorkerLoop:
                 reservation.enter_context(self.reserve_process(task, self.group.is_active))
             # After a stop, its handler could outlast the grace period.
             if not has_slot or not self.group.is_active() or task._is_interrupted():
-                self._refund_unused_task(task)
+                if not self.group.is_active():  # Each open poll would receive and refund it.
+                    self.group.wait_for_polls(self.queue_name)
+                task._refund_attempt(None)
                 return None
             try:
                 has_grace_period = self.group.grace_period is not None
@@ -184,7 +181,9 @@ class WorkerLoop:
             # Not earlier, because a handler could take the upload's error for a failure.
             task._is_grace_period_over = self.group.is_grace_period_over
             if not self.group.is_active() or self.slot_user.should_yield():
+                started_at = read_clock()
                 task._send_completion(completion)
+                self.slot_user.record_completion(read_clock() - started_at)
                 return None
             return self.consumer.complete_and_receive(task, completion, self.visibility)
 

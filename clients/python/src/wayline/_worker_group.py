@@ -14,6 +14,7 @@ _FAILURES_BEFORE_PAUSE = 3
 _MAX_DOUBLING_COUNT = 6
 _FIRST_PAUSE = 0.5
 _STOP_POLL_INTERVAL = 0.25
+_REPLY_POLL_INTERVAL = 0.02
 _POLL_MARGIN = 0.25  # A poll's wait starts when it reaches a server.
 
 
@@ -84,9 +85,11 @@ class WorkerGroup:
         finally:
             del self._open_polls[poll]
 
-    def get_remaining_poll_time(self, queue_name: str) -> float:
-        ends = [end for name, end in self._open_polls.copy().values() if name == queue_name]
-        return max([0.0, *(end - read_clock() for end in ends)])
+    def wait_for_polls(self, queue_name: str) -> None:
+        """Waits until each open poll of the queue has had its reply, or should have."""
+        polls = self._open_polls
+        while any(name == queue_name and end > read_clock() for name, end in polls.copy().values()):
+            time.sleep(_REPLY_POLL_INTERVAL)
 
     def pause_loop(self, duration: float) -> None:
         """Sleeps for `duration` seconds, or until the group stops."""

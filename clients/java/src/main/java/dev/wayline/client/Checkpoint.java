@@ -2,6 +2,7 @@ package dev.wayline.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DeleteStateRequest;
 import dev.wayline.api.v1.DeleteStateResponse;
 import dev.wayline.api.v1.FailureCode;
@@ -12,6 +13,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.State;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -75,7 +77,7 @@ public final class Checkpoint {
   public Outcome<Optional<State>> getProgress() throws InterruptedException {
     // Only this grant's token can have replaced the state that came with it.
     long grantedVersion = grantedState == null ? 0 : grantedState.getVersion();
-    return getState()
+    return requireHeld(getState())
         .map(state -> state.filter(value -> hasProgress() || value.getVersion() != grantedVersion));
   }
 
@@ -83,17 +85,46 @@ public final class Checkpoint {
   public Outcome<Optional<State>> downloadProgress(Path file)
       throws IOException, InterruptedException {
     return hasProgress()
-        ? downloadState(file).map(Optional::of)
+        ? requireHeld(downloadState(file)).map(Optional::of)
         : new Outcome.Applied<>(Optional.empty());
+  }
+
+  /** After a lapse during the read, the state could be that of the key's next holder. */
+  private <T> Outcome<T> requireHeld(Outcome<T> read) throws InterruptedException {
+    if (read instanceof Outcome.Applied && !awaitValidity()) {
+      String message =
+          "the lease on key \"%s\" has ended, so its progress is unknown".formatted(key);
+      return new Outcome.Refused<>(Failures.create(FailureCode.FENCED, message));
+    }
+    return read;
+  }
+
+  private boolean awaitValidity() throws InterruptedException {
+    renewer.awaitResumption();
+    return renewer.peekRemainingTime().isPresent();
   }
 
   private boolean hasProgress() {
     return grantedState != null && grantedState.getIsProgress();
   }
 
-  /** Like {@link WaylineClient#downloadState}, for this key. */
+  /** Like {@link WaylineClient#downloadState}, for the state that {@link #getState} returns. */
   public Outcome<State> downloadState(Path file) throws IOException, InterruptedException {
-    return detectLoss(client.downloadState(key, file, renewer.awaitResumption()));
+    Outcome<State> outcome = detectLoss(client.downloadState(key, file, renewer.awaitResumption()));
+    if (!outcome.isRefusedWith(FailureCode.PERMISSION_DENIED) || !canUseGrantedState()) {
+      return outcome;
+    }
+    State state = grantedState;
+    if (state == null) {
+      String message = "key \"%s\" has no state".formatted(key);
+      return new Outcome.Refused<>(Failures.create(FailureCode.NOT_FOUND, message));
+    }
+    return client.replaceFile(
+        file,
+        temporary -> {
+          Files.write(temporary, state.getData().toByteArray());
+          return new Outcome.Applied<>(state.toBuilder().clearData().build());
+        });
   }
 
   public Outcome<PutStateResponse> putState(StateSource value)
@@ -151,8 +182,7 @@ public final class Checkpoint {
   }
 
   private boolean canUseGrantedState() throws InterruptedException {
-    renewer.awaitResumption();
-    return renewer.peekRemainingTime().isPresent()
+    return awaitValidity()
         && sequence.get() == UNORDERED_SEQUENCE
         && getGrantedState().map(State::hasData).orElse(true);
   }

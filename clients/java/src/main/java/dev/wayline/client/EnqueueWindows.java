@@ -25,6 +25,9 @@ final class EnqueueWindows {
   private static final class Window {
     ConcurrencyLimit limit = new ConcurrencyLimit();
 
+    /** A call that ends as it is sent must not send the next, which would overflow the stack. */
+    boolean isSending;
+
     /** For each open call, the number of open calls at its start. */
     final Map<RetryingCall, Integer> openCalls = new HashMap<>();
 
@@ -85,16 +88,13 @@ final class EnqueueWindows {
     if (window == null || window.openCalls.remove(call) == null) {
       return;
     }
-    sendWaitingCalls(window);
-    if (window.openCalls.isEmpty()) {
-      windowsByQueue.remove(getQueue(call));
-    }
+    sendWaitingCalls(getQueue(call), window);
   }
 
   void resetLimits() {
-    for (Window window : List.copyOf(windowsByQueue.values())) {
-      window.limit = new ConcurrencyLimit();
-      sendWaitingCalls(window);
+    for (Map.Entry<String, Window> entry : Map.copyOf(windowsByQueue).entrySet()) {
+      entry.getValue().limit = new ConcurrencyLimit();
+      sendWaitingCalls(entry.getKey(), entry.getValue());
     }
   }
 
@@ -116,11 +116,22 @@ final class EnqueueWindows {
     }
   }
 
-  private void sendWaitingCalls(Window window) {
-    while (!window.isFull() && !window.waitingCalls.isEmpty()) {
-      RetryingCall next = window.waitingCalls.keySet().iterator().next();
-      window.removeWaitingCall(next);
-      sendCall(window, next);
+  private void sendWaitingCalls(String queue, Window window) {
+    if (window.isSending) {
+      return;
+    }
+    window.isSending = true;
+    try {
+      while (!window.isFull() && !window.waitingCalls.isEmpty()) {
+        RetryingCall next = window.waitingCalls.keySet().iterator().next();
+        window.removeWaitingCall(next);
+        sendCall(window, next);
+      }
+    } finally {
+      window.isSending = false;
+    }
+    if (window.openCalls.isEmpty()) {
+      windowsByQueue.remove(queue, window);
     }
   }
 

@@ -214,6 +214,22 @@ public final class WaylineClient implements AutoCloseable {
 
   Outcome<State> downloadState(String key, Path file, boolean isResumable)
       throws IOException, InterruptedException {
+    return replaceFile(
+        file,
+        temporary ->
+            exchange
+                .getState(key, () -> Files.newOutputStream(temporary), isResumable)
+                .toOutcome()
+                .map(Response::getGetState));
+  }
+
+  interface StateFileWriter {
+    Outcome<State> writeState(Path file) throws IOException, InterruptedException;
+  }
+
+  /** Replaces {@code file} atomically, if the outcome of {@code writer} is applied. */
+  Outcome<State> replaceFile(Path file, StateFileWriter writer)
+      throws IOException, InterruptedException {
     Path temporary = file.resolveSibling(".wayline-" + exchange.createUniqueId());
     try (FileChannel channel =
         FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -225,15 +241,15 @@ public final class WaylineClient implements AutoCloseable {
         // The file may be private, and it may be read-only, which would fail the download.
         Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString("rw-------"));
       }
-      Reply reply = exchange.getState(key, () -> Files.newOutputStream(temporary), isResumable);
-      if (reply.response().hasGetState()) {
+      Outcome<State> outcome = writer.writeState(temporary);
+      if (outcome instanceof Outcome.Applied) {
         if (permissions != null) {
           Files.setPosixFilePermissions(temporary, permissions);
         }
         channel.force(/* metaData= */ true);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       }
-      return reply.toOutcome().map(Response::getGetState);
+      return outcome;
     } finally {
       Files.deleteIfExists(temporary);
     }

@@ -11,8 +11,11 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.client.FakeServer.OpenCall;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +88,39 @@ final class EnqueueWindowsTest extends ClientTestBase {
     client.close();
 
     assertFailsUnsent(reply, FailureCode.UNAVAILABLE);
+  }
+
+  @Test
+  void longQueueOfCallsThatEndAtOnceIsDrained() throws Exception {
+    int waitingCount = 20_000;
+    Dispatcher dispatcher = new Dispatcher(createOptions().build());
+    AtomicReference<EnqueueWindows> windows = new AtomicReference<>();
+    List<RetryingCall> sentCalls = new ArrayList<>();
+    windows.set(
+        new EnqueueWindows(
+            dispatcher.loop,
+            call -> {
+              sentCalls.add(call);
+              // As the dispatcher does with a call that has expired during a pause.
+              if (sentCalls.size() > INITIAL_LIMIT) {
+                windows.get().endCall(call);
+              }
+            }));
+    Runnable drain =
+        () -> {
+          for (int count = 0; count < INITIAL_LIMIT + waitingCount; count++) {
+            windows.get().startCall(RetryingCall.createInternal(dispatcher, REQUEST, reply -> {}));
+          }
+          windows.get().endCall(sentCalls.get(0));
+        };
+
+    try {
+      dispatcher.loop.submit(drain).get();
+    } finally {
+      dispatcher.loop.execute(dispatcher::close);
+    }
+
+    assertThat(sentCalls.size()).isEqualTo(INITIAL_LIMIT + waitingCount);
   }
 
   private void assertFailsUnsent(Future<Reply> reply, FailureCode expectedCode) throws Exception {
