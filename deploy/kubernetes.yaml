@@ -1,7 +1,7 @@
 # Three servers on one bucket. No pod of this file has been run; see docs/operations.md.
 #
-# Set the image, the bucket and the region, give the service account access to the bucket, and
-# create the secret. The certificate must name wayline.default.svc.
+# Set the image, the bucket, the region and the claim's storage class, give the service account
+# access to the bucket, and create the secret. The certificate must name wayline.default.svc.
 #   kubectl create secret generic wayline --from-file=tokens.json --from-file=peer-secret \
 #     --from-file=tls.crt --from-file=tls.key --from-file=ca.crt
 #
@@ -11,6 +11,17 @@ apiVersion: v1
 kind: ServiceAccount
 metadata:
   name: wayline
+---
+# Lets new pods detect that the store went back while no server ran. All servers share it, so it
+# needs a storage class with ReadWriteMany. Never restore it together with the store.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: wayline-state
+spec:
+  accessModes: [ReadWriteMany]
+  resources:
+    requests: {storage: 1Gi}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -32,6 +43,7 @@ spec:
       enableServiceLinks: false
       terminationGracePeriodSeconds: 60
       securityContext:
+        fsGroup: 10001
         seccompProfile: {type: RuntimeDefault}
       # The default of 5 would try every search domain before the store's name.
       dnsConfig:
@@ -87,11 +99,8 @@ spec:
       volumes:
         - name: secrets
           secret: {secretName: wayline}
-        # Lets a restarted container detect that the store has gone back. To cover new pods too,
-        # use a ReadWriteMany claim that user 10001 can write; all servers can share it. Never
-        # restore it together with the store.
         - name: state
-          emptyDir: {}
+          persistentVolumeClaim: {claimName: wayline-state}
         - name: tmp
           emptyDir: {}
 ---
