@@ -60,6 +60,30 @@ class OperatorEndpointsTest {
   }
 
   @Test
+  void openApiRequiresNamesButNoFilters() throws Exception {
+    assertThat(listRequiredParameters("/v1/queues/{queue}/messages", "get"))
+        .containsExactly("queue");
+    assertThat(listRequiredParameters("/v1/limits", "delete")).containsExactly("limit");
+    assertThat(listRequiredParameters("/v1/schedules", "delete")).containsExactly("schedule");
+  }
+
+  private List<String> listRequiredParameters(String path, String method) throws Exception {
+    return server
+        .callHttp("GET /openapi.json", "")
+        .parseJson()
+        .getAsJsonObject("paths")
+        .getAsJsonObject(path)
+        .getAsJsonObject(method)
+        .getAsJsonArray("parameters")
+        .asList()
+        .stream()
+        .map(parameter -> parameter.getAsJsonObject())
+        .filter(parameter -> parameter.get("required").getAsBoolean())
+        .map(parameter -> parameter.get("name").getAsString())
+        .toList();
+  }
+
+  @Test
   void openApiReferencesResolve() throws Exception {
     Reply reply = server.callHttp("GET /openapi.json", "");
     List<String> references =

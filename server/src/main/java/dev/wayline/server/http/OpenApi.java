@@ -96,7 +96,9 @@ final class OpenApi {
   }
 
   private Object describeParameter(FieldDescriptor field, String location) {
-    boolean required = Set.of("queue", "group", "key", "token").contains(field.getName());
+    boolean required =
+        Set.of("queue", "group", "key", "token", "limit", "schedule").contains(field.getName())
+            && !field.hasPresence();
     return ImmutableMap.of(
         "name",
         field.getName(),

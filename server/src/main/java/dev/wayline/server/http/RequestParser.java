@@ -32,6 +32,8 @@ final class RequestParser {
 
   private static final int FIELDS_PER_RESERVATION = 16;
   private static final byte[] NO_BODY = {};
+  private static final FieldDescriptor REDRIVE_ALL =
+      RedriveQueueRequest.getDescriptor().findFieldByNumber(RedriveQueueRequest.ALL_FIELD_NUMBER);
   private static final FieldDescriptor REDRIVE_IDS =
       RedriveQueueRequest.getDescriptor()
           .findFieldByNumber(RedriveQueueRequest.MESSAGE_IDS_FIELD_NUMBER);
@@ -50,6 +52,9 @@ final class RequestParser {
   private final @Nullable RequestMemory memory;
   private final int reservedBytes;
   private int fieldCount;
+
+  /** After parsing, a stated {@code all} of false is indistinguishable from an omitted one. */
+  private boolean hasRedriveAll;
 
   private RequestParser(
       Operation operation, RequestTarget target, byte[] body, @Nullable RequestMemory memory) {
@@ -93,9 +98,17 @@ final class RequestParser {
     if (timeout != null) {
       var _ = translateParameter(TIMEOUT_PARAMETER, timeout, 0);
     }
-    return Envelope.parseVerified(
-        UnsafeByteOperations.unsafeWrap(output.getArray(), 0, output.getLength()),
-        Request.parser());
+    Request request =
+        Envelope.parseVerified(
+            UnsafeByteOperations.unsafeWrap(output.getArray(), 0, output.getLength()),
+            Request.parser());
+    RedriveQueueRequest redrive = request.getRedriveQueue();
+    if (hasRedriveAll && !redrive.getAll() && redrive.getMessageIdsCount() == 0) {
+      throw new RefusedException(
+          FailureCode.INVALID_ARGUMENT,
+          "all is not true, and message_ids is empty; to redrive every dead letter, set all to true.");
+    }
+    return request;
   }
 
   /** Returns the field's mask if it is now set. */
@@ -111,6 +124,7 @@ final class RequestParser {
       }
       byte[] text = value.getBytes(UTF_8);
       checkPathField(field, text, 0, text.length);
+      hasRedriveAll |= field.descriptor.equals(REDRIVE_ALL);
       return values.writeScalar(field, text, 0, text.length) ? field.mask : 0;
     } catch (InvalidFieldException exception) {
       throw new RefusedException(
@@ -164,6 +178,7 @@ final class RequestParser {
         throw new InvalidFieldException(
             "message_ids is empty; to redrive every dead letter, omit the field");
       }
+      hasRedriveAll |= field.descriptor.equals(REDRIVE_ALL);
       setMask |= isSet ? field.mask : 0;
     }
     return setMask;
