@@ -313,6 +313,61 @@ class AuthorizationTest {
         .doesNotContain("hidden");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          GET /v1/queues                      | list_queues {queues {queue: 'queue-a' settings {limits {names: 'NAME'}}}}
+          GET /v1/queues/queue-a              | get_queue {settings {limits {names: 'NAME'}}}
+          POST /v1/queues/queue-a/resume      | resume_queue {settings {limits {names: 'NAME'}}}
+          GET /v1/queues/queue-a/messages     | list_messages {messages {group: 'NAME'}}
+          POST /v1/queues/queue-a/dequeue     | dequeue {messages {group: 'NAME'}}
+          POST /v1/queues/queue-a/ack         | ack {next {messages {group: 'NAME'}}}
+          POST /v1/queues/queue-a/complete    | complete {next {messages {attributes [{key: 'wayline.group'}, {key: 'wayline.state'}, {key: 'wayline.reason' value: 'from "NAME"'}]}}}
+          POST /v1/groups/queue-g/close       | close_group {reason: 'It waited for "NAME", which failed'}
+          GET /v1/groups                      | list_groups {groups {status {reason: 'from "NAME"'}}}
+          GET /v1/groups/queue-g/description  | describe_group {awaited_messages {queue: 'queue-a' group: 'NAME'}}
+          GET /v1/cluster                     | get_cluster_status {servers {groups {status {group: 'queue-g' reason: '"NAME"'}}}}
+          """)
+  void repliesMaskForeignNames(String route, String template) throws Exception {
+    Response own = TextFormat.parse(template.replace("NAME", "queue-own"), Response.class);
+    Response foreign = TextFormat.parse(template.replace("NAME", "a\"foreign"), Response.class);
+
+    server.node.responder = _ -> own;
+    String ownText = server.callHttp(route, "", formatHeader("admin")).getText();
+    server.node.responder = _ -> foreign;
+
+    assertThat(ownText).contains("queue-own");
+    assertThat(server.callHttp(route, "", formatHeader("admin")).getText())
+        .isEqualTo(ownText.replace("queue-own", "(hidden)"));
+  }
+
+  @Test
+  void queueListSkipsThePagesOfForeignQueues() throws Exception {
+    server.node.responder =
+        request -> {
+          String name = request.getListQueues().getPageToken();
+          String nextName = name.equals("queue-") ? "z" : name.length() < 50 ? name + "a" : "";
+          ListQueuesResponse.Builder page = ListQueuesResponse.newBuilder();
+          page.setNextPageToken(nextName).addQueuesBuilder().setQueue(name);
+          return Response.newBuilder().setListQueues(page).build();
+        };
+
+    assertThat(server.callHttp("GET /v1/queues", "", formatHeader("read")).getText())
+        .isEqualTo("{\"queues\":[{\"queue\":\"queue-\"}],\"next_page_token\":\"\"}\n");
+    assertThat(server.node.requests).hasSize(2);
+  }
+
+  @Test
+  void defaultKeyOfAScheduleMustBeInScope() throws Exception {
+    String schedule = "{\"schedule\": \"queue-s\", \"queue\": \"queue-a\"}";
+
+    assertThat(server.callHttp("PUT /v1/schedules", schedule, formatHeader("admin")).getText())
+        .contains("PERMISSION_DENIED", "key 'queue-s'");
+  }
+
   @Test
   void keyListingAndPoliciesOmitNamesOutOfScope() throws Exception {
     assertThat(server.callHttp("GET /v1/keys", "", formatHeader("read")).status()).isEqualTo(200);

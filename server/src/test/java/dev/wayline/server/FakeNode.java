@@ -17,6 +17,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.api.v1.ServerStatus;
 import dev.wayline.api.v1.State;
 import dev.wayline.api.v1.StatusSample;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Node;
 import dev.wayline.core.port.Service;
@@ -145,7 +146,11 @@ final class FakeNode implements Node, Service {
 
   @Override
   public Cancellable call(
-      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
+      Request request,
+      OptionalInt fingerprint,
+      CallerScope scope,
+      long arrivalMillis,
+      Consumer<Response> callback) {
     if (benchmarkDelayMillis > 0) {
       findCurrentLoop()
           .schedule(benchmarkDelayMillis, () -> callback.accept(responder.apply(request)));

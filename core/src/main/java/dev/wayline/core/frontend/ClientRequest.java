@@ -16,6 +16,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.MemoryPool;
@@ -53,6 +54,7 @@ final class ClientRequest implements Cancellable {
   private int waitMillis;
 
   private OptionalInt fingerprint = OptionalInt.empty();
+  private CallerScope scope = CallerScope.UNRESTRICTED;
   private @Nullable RequestKey requestKey;
   private MemoryPool.@Nullable Reservation responseMemory;
   private Cancellable openWait = Cancellable.NONE;
@@ -87,6 +89,14 @@ final class ClientRequest implements Cancellable {
 
   void setFingerprint(OptionalInt knownFingerprint) {
     fingerprint = knownFingerprint;
+  }
+
+  void setScope(CallerScope callerScope) {
+    scope = callerScope;
+  }
+
+  CallerScope getScope() {
+    return scope;
   }
 
   /** Makes the commands idempotent under {@code requestId}, and returns its hash. */

@@ -183,7 +183,9 @@ final class EnqueueOperation {
       return refusal.getDuplicateIndexesCount() == 0
           ? GroupRules.describeRefusal(refusal, groups)
           : UniqueIdRules.describeConflict(
-              refusal, request.getMessages(refusal.getDuplicateIndexes(0)));
+              refusal,
+              request.getMessages(refusal.getDuplicateIndexes(0)),
+              clientRequest.getScope());
     }
 
     private void sendResponse(QueueRoutes queue, int index, Reply reply) {

@@ -8,6 +8,7 @@ import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Service;
 import dev.wayline.core.port.Service.DownloadSink;
@@ -69,9 +70,14 @@ public final class Frontend {
   }
 
   public Cancellable handleRequest(
-      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
+      Request request,
+      OptionalInt fingerprint,
+      CallerScope scope,
+      long arrivalMillis,
+      Consumer<Response> callback) {
     ClientRequest clientRequest = createClientRequest(request, callback);
     clientRequest.setFingerprint(fingerprint);
+    clientRequest.setScope(scope);
     clientRequest.setArrivalMillis(arrivalMillis);
     try {
       switch (request.getOperationCase()) {

@@ -21,6 +21,8 @@ import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
 import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.FollowUps;
 import dev.wayline.core.proto.MessagePriority;
@@ -125,7 +127,7 @@ final class GroupOperations {
   void closeGroup(ClientRequest clientRequest, CloseGroupRequest request) {
     identifyRequest(
         clientRequest, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
-    sendToExisting(
+    changeGroup(
         clientRequest,
         Command.newBuilder().setGroup(request.getGroup()).setCloseGroup(EMPTY),
         Response.Builder::setCloseGroup);
@@ -134,7 +136,7 @@ final class GroupOperations {
   void cancelGroup(ClientRequest clientRequest, CancelGroupRequest request) {
     identifyRequest(
         clientRequest, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
-    sendToExisting(
+    changeGroup(
         clientRequest,
         Command.newBuilder().setGroup(request.getGroup()).setCancelGroup(EMPTY),
         Response.Builder::setCancelGroup);
@@ -144,7 +146,7 @@ final class GroupOperations {
     identifyRequest(
         clientRequest, request.getGroup(), request.getRequestId(), request.getFirstAttempt());
     clientRequest.requireLevel4("RedriveGroup");
-    sendToExisting(
+    changeGroup(
         clientRequest,
         Command.newBuilder().setGroup(request.getGroup()).setRedriveGroup(EMPTY),
         Response.Builder::setRedriveGroup);
@@ -154,6 +156,31 @@ final class GroupOperations {
       ClientRequest clientRequest, String group, String requestId, boolean isFirstAttempt) {
     clientRequest.identifyRequest(
         "group/" + Validation.checkGroup(group), requestId, isFirstAttempt);
+  }
+
+  private void changeGroup(
+      ClientRequest clientRequest,
+      Command.Builder command,
+      BiFunction<Response.Builder, GroupStatus, Response.Builder> setter) {
+    CallerScope scope = clientRequest.getScope();
+    Runnable send = () -> sendToExisting(clientRequest, scope.addToCommand(command), setter);
+    if (command.hasCloseGroup() || scope.coversQueue("")) {
+      send.run();
+      return;
+    }
+    // After a read's round, the group's root knows each queue that has its messages.
+    RootId root = GroupIds.getGroupRoot(directory.getFormat(), command.getGroup());
+    Command.Builder read = Command.newBuilder().setGroup(command.getGroup()).setGetGroup(EMPTY);
+    clientRequest.sendPrepared(
+        clientRequest.prepareCommand(root, read, 0).clearRequest().build(),
+        reply -> {
+          // Damaged follow-ups fail a read only after its round.
+          if (reply.hasFailure() && reply.getFailure().getCode() != FailureCode.DATA_CORRUPTED) {
+            clientRequest.sendFailure(reply.getFailure());
+          } else {
+            send.run();
+          }
+        });
   }
 
   private void sendToExisting(
@@ -168,9 +195,12 @@ final class GroupOperations {
             describeRefusal(
                 refusal,
                 command.getGroup(),
-                refusal.getRefusal() == FailureCode.NOT_FOUND
-                    ? "does not exist"
-                    : "has finished, so it cannot be cancelled"));
+                switch (refusal.getRefusal()) {
+                  case NOT_FOUND -> "does not exist";
+                  case PERMISSION_DENIED ->
+                      "has messages or follow-ups outside the bearer token's prefixes; use a token that covers them";
+                  default -> "has finished, so it cannot be cancelled";
+                }));
   }
 
   private void sendCommand(

@@ -9,6 +9,7 @@ import dev.wayline.api.v1.Schedule;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.schedule.Occurrences;
+import dev.wayline.core.schedule.ScheduleKeys;
 import java.util.function.Supplier;
 
 /** The public operations on schedules. */
@@ -25,13 +26,18 @@ final class ScheduleOperations {
             .setCron(Validation.checkName("cron", request.getCron()))
             .setTimeZone(Validation.checkName("time_zone", request.getTimeZone()))
             .setQueue(Validation.checkQueue(request.getQueue()))
-            .setKey(Validation.checkKey(request.getKey()))
+            .setKey(Validation.checkKey(ScheduleKeys.getKey(request)))
             .setBody(request.getBody())
             .build();
     var _ = parseField(() -> new Occurrences(schedule));
+    if (Occurrences.hasAmbiguousDays(schedule.getCron())) {
+      throw Validation.createInvalid(
+          "cron is \"%s\"; a day or weekday such as */2 is ambiguous if the other is restricted too. To match either field, write it as a range, such as 1-31/2"
+              .formatted(schedule.getCron()));
+    }
     clientRequest.sendCommand(
         RootId.CATALOG,
-        Command.newBuilder().setPutSchedule(schedule),
+        clientRequest.getScope().addToCommand(Command.newBuilder()).setPutSchedule(schedule),
         clientRequest.respondWith(
             (response, reply) ->
                 response.getPutScheduleBuilder().setNextTimeMs(reply.getOutcome().getVersion())));
@@ -42,7 +48,10 @@ final class ScheduleOperations {
         clientRequest, request.getSchedule(), request.getRequestId(), request.getFirstAttempt());
     clientRequest.sendCommand(
         RootId.CATALOG,
-        Command.newBuilder().setDeleteSchedule(request.getSchedule()),
+        clientRequest
+            .getScope()
+            .addToCommand(Command.newBuilder())
+            .setDeleteSchedule(request.getSchedule()),
         clientRequest.respondWith(
             (response, _) ->
                 response.setDeleteSchedule(DeleteScheduleResponse.getDefaultInstance())));
@@ -63,7 +72,7 @@ final class ScheduleOperations {
             .setLastEpochDay(lastDay);
     clientRequest.sendCommand(
         RootId.CATALOG,
-        Command.newBuilder().setBackfillSchedule(backfill),
+        clientRequest.getScope().addToCommand(Command.newBuilder()).setBackfillSchedule(backfill),
         clientRequest.respondWith(
             (response, reply) ->
                 response

@@ -17,7 +17,7 @@ import java.util.function.ObjIntConsumer;
 public final class GroupFollowUps {
   private static final String GROUP_ATTRIBUTE = "wayline.group";
   private static final String STATE_ATTRIBUTE = "wayline.state";
-  private static final String REASON_ATTRIBUTE = "wayline.reason";
+  public static final String REASON_ATTRIBUTE = "wayline.reason";
 
   /** The attributes that the follow-ups of a failed or cancelled group get. */
   public static final ImmutableSet<String> STATUS_ATTRIBUTES =
@@ -76,11 +76,14 @@ public final class GroupFollowUps {
     return selected.build().toByteString();
   }
 
+  static List<NewMessage> decodeMessages(FollowUps.Batch batch) {
+    return EnqueuedBatches.decodeMessages(
+        Envelope.parseVerified(batch.getBatches(), NewBatches.parser()).getBatchesList());
+  }
+
   private static FollowUps.Batch editMessages(
       FollowUps.Batch batch, ObjIntConsumer<NewMessage.Builder> edit) {
-    List<NewMessage> messages =
-        EnqueuedBatches.decodeMessages(
-            Envelope.parseVerified(batch.getBatches(), NewBatches.parser()).getBatchesList());
+    List<NewMessage> messages = decodeMessages(batch);
     for (int index = 0; index < messages.size(); index++) {
       NewMessage.Builder message = messages.get(index).toBuilder();
       edit.accept(message, index);

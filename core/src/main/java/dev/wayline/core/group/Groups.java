@@ -43,11 +43,13 @@ import org.jspecify.annotations.Nullable;
 /** The groups that one root stores. A group is resident until it has ended, and then paged. */
 public final class Groups implements StateMachine {
   private static final int GROUP_LIMIT_UNDER_PRESSURE = 32;
+  private static final Outcome DENIED = Outcomes.createRefusal(FailureCode.PERMISSION_DENIED);
 
   private final Root root;
   private final GroupCountsTable groupCountsTable;
   private final RetainedRows retained;
   private final GroupMachine.Context context;
+  private final GroupAccess access;
   private final NavigableMap<String, GroupMachine> machines = new TreeMap<>(GroupIds.NAME_ORDER);
 
   /** {@code outbox} takes a group's serialized {@link FollowUps}, and the hash of its name. */
@@ -70,6 +72,7 @@ public final class Groups implements StateMachine {
             new FollowUpReader(root, hasOutgoing),
             outbox,
             machines::remove);
+    this.access = new GroupAccess(root, context.followUpReader());
     for (Row row : root.getTable().listResident(RowKind.GROUP.toKey())) {
       machines.put(row.getEntry().getGroup().getName(), new GroupMachine(context, row.getKey()));
     }
@@ -162,12 +165,22 @@ public final class Groups implements StateMachine {
           command.getCreateGroup().getHeldGroupsList(),
           admission -> loadGroup(call, present -> applyRequest(call, present, admission)),
           call::sendFailure);
+    } else if (machine != null && command.hasCallerPrefixes() && !command.hasRedriveGroup()) {
+      access.checkFollowUps(
+          call,
+          isCovered ->
+              loadGroup(
+                  call,
+                  present -> applyRequest(call, present, isCovered ? Outcomes.ACCEPTED : DENIED)));
     } else {
       applyRequest(call, ended, Outcomes.ACCEPTED);
     }
   }
 
-  /** {@code admission} is a refusal if the follow-ups of a new group name one that is not open. */
+  /**
+   * {@code admission} is a refusal if the follow-ups name a group that is not open, or anything
+   * outside the caller's prefixes.
+   */
   private void applyRequest(Call call, @Nullable Group ended, Outcome admission) {
     Command command = call.getCommand();
     if (command.hasCreateGroup()
@@ -211,6 +224,13 @@ public final class Groups implements StateMachine {
     }
     if (command.hasCancelGroup() && GroupRules.isFinished(group)) {
       return Outcomes.createRefusal(FailureCode.GROUP_CLOSED);
+    }
+    if (machine != null
+        && !group.hasFinalCounts()
+        && command.hasCallerPrefixes()
+        && (Outcomes.isRefusal(admission)
+            || (!command.hasCloseGroup() && !access.coversMessages(command)))) {
+      return DENIED;
     }
     if (machine != null && command.hasCloseGroup()) {
       machine.closeGroup();

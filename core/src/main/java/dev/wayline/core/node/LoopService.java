@@ -13,6 +13,7 @@ import dev.wayline.core.frontend.Frontend;
 import dev.wayline.core.metrics.Counters;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Cancellable.Reason;
 import dev.wayline.core.port.Service;
@@ -51,11 +52,16 @@ final class LoopService implements Service {
     }
 
     Cancellable startRequest(
-        Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
+        Request request,
+        OptionalInt fingerprint,
+        CallerScope scope,
+        long arrivalMillis,
+        Consumer<Response> callback) {
       int followUpCount = request.getComplete().getFollowUpsCount();
       return frontend.handleRequest(
           request,
           fingerprint,
+          scope,
           arrivalMillis,
           response -> {
             countMessages(storage.counters(), followUpCount, response);
@@ -103,7 +109,11 @@ final class LoopService implements Service {
 
   @Override
   public Cancellable call(
-      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback) {
+      Request request,
+      OptionalInt fingerprint,
+      CallerScope scope,
+      long arrivalMillis,
+      Consumer<Response> callback) {
     if (handlers == null
         || (isRefusing && !request.hasGetClusterStatus())
         || (request.hasGetClusterTime() && !handlers.storage.clusterClock().isSet())) {
@@ -119,10 +129,11 @@ final class LoopService implements Service {
           handlers,
           request,
           fingerprint,
+          scope,
           arrivalMillis,
           response -> callback.accept(relaxBackPressure(response)));
     } else {
-      return scheduleRequest(handlers, request, fingerprint, arrivalMillis, callback);
+      return scheduleRequest(handlers, request, fingerprint, scope, arrivalMillis, callback);
     }
     return Cancellable.NONE;
   }
@@ -145,11 +156,12 @@ final class LoopService implements Service {
       Handlers handlers,
       Request request,
       OptionalInt fingerprint,
+      CallerScope scope,
       long arrivalMillis,
       Consumer<Response> callback) {
     CallScheduler scheduler = handlers.router.getScheduler();
     if (scheduler.tryStartCall(Priorities.getPriority(request))) {
-      return handlers.startRequest(request, fingerprint, arrivalMillis, callback);
+      return handlers.startRequest(request, fingerprint, scope, arrivalMillis, callback);
     }
     long nowMillis = handlers.storage.loop().getMonotonicMillis();
     long startMillis = Math.min(arrivalMillis, nowMillis);
@@ -158,7 +170,8 @@ final class LoopService implements Service {
         AdmissionClass.ofRequest(request),
         nowMillis - startMillis,
         () ->
-            handle.setDelegate(handlers.startRequest(request, fingerprint, startMillis, callback)),
+            handle.setDelegate(
+                handlers.startRequest(request, fingerprint, scope, startMillis, callback)),
         failure -> callback.accept(Response.newBuilder().setFailure(failure).build()));
     return Cancellable.fromListener(handle::cancelWithReason);
   }

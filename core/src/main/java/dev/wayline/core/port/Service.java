@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * Everything that a transport can ask of a server. It validates requests, but does not authorize
- * them.
+ * the names in them.
  *
  * <p>An instance belongs to one {@link Loop}: call it, and the handles that it returns, only there.
  * Each callback runs exactly once, on that loop, possibly before the call has returned.
@@ -26,13 +26,18 @@ public interface Service {
    * @param arrivalMillis the monotonic time from which the timeout and {@code valid_for_ms} count.
    *     It must not precede the sending of the request. A future time means now.
    * @param fingerprint that of {@code request}, if the transport could compute it from its bytes
+   * @param scope limits the stored names on which the operation may act
    * @return a handle that ends the operation's wait; the callback still runs
    */
   Cancellable call(
-      Request request, OptionalInt fingerprint, long arrivalMillis, Consumer<Response> callback);
+      Request request,
+      OptionalInt fingerprint,
+      CallerScope scope,
+      long arrivalMillis,
+      Consumer<Response> callback);
 
   default Cancellable call(Request request, long arrivalMillis, Consumer<Response> callback) {
-    return call(request, OptionalInt.empty(), arrivalMillis, callback);
+    return call(request, OptionalInt.empty(), CallerScope.UNRESTRICTED, arrivalMillis, callback);
   }
 
   /** Runs an operation that arrives now. */

@@ -6,6 +6,8 @@ import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import dev.wayline.api.v1.Schedule;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -16,6 +18,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -43,7 +46,8 @@ public final class Occurrences {
     }
     try {
       // The library takes SUN for 7, and so refuses a range that starts with it.
-      String cron = schedule.getCron().replaceAll("(?i)SUN-", "0-");
+      String cron =
+          schedule.getCron().replaceAll("(?i)(SUN|0)-SUN", "0-0").replaceAll("(?i)SUN-", "0-");
       localTimes = ExecutionTime.forCron(PARSER.parse(cron).validate());
       checkArgument(findNext(0) != NEVER, "No date matches it");
     } catch (RuntimeException e) {
@@ -52,6 +56,18 @@ public final class Occurrences {
               .formatted(schedule.getCron(), e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * Returns whether Unix cron needs both day fields of the valid {@code cron} to match, because one
+   * starts with a star, where this class needs either.
+   */
+  public static boolean hasAmbiguousDays(String cron) {
+    List<String> fields =
+        Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(cron);
+    List<String> dayFields = List.of(fields.get(2), fields.get(4));
+    return dayFields.stream().anyMatch(field -> field.startsWith("*"))
+        && dayFields.stream().noneMatch(field -> field.matches("\\*(/0*1)?"));
   }
 
   /** Returns the days since 1970 of {@code text}, or throws {@link IllegalArgumentException}. */

@@ -4,12 +4,14 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.Schedule;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.FollowUps;
@@ -38,6 +40,9 @@ public final class ScheduleMachine implements StateMachine {
   private static final int TICK_MILLIS = 1000;
   private static final int LOOKUP_TIMEOUT_MILLIS = 10_000;
 
+  /** How long a put waits for due occurrences. Its refusal must precede the call's timeout. */
+  private static final int MAX_PUT_TICK_COUNT = 5;
+
   /** With the limit on schedules and on their size, these bound the outbox and a tick's time. */
   private static final int MAX_OCCURRENCES_PER_TICK = 16;
 
@@ -62,8 +67,7 @@ public final class ScheduleMachine implements StateMachine {
   public void applyCall(Call call) {
     Command command = call.getCommand();
     switch (command.getOperationCase()) {
-      case PUT_SCHEDULE ->
-          applyOnce(call, command.getPutSchedule().getSchedule(), () -> putSchedule(command));
+      case PUT_SCHEDULE -> startPut(call, 0);
       case DELETE_SCHEDULE ->
           applyOnce(call, command.getDeleteSchedule(), () -> deleteSchedule(command));
       case BACKFILL_SCHEDULE -> startBackfill(call);
@@ -73,7 +77,14 @@ public final class ScheduleMachine implements StateMachine {
   }
 
   private void applyOnce(Call call, String name, Supplier<Outcome> rule) {
-    Outcome outcome = root.getDeduplicator().applyOnce(call, rule);
+    Outcome outcome =
+        root.getDeduplicator()
+            .applyOnce(
+                call,
+                () ->
+                    isPermitted(call, schedulesByName.get(name))
+                        ? rule.get()
+                        : Outcomes.createRefusal(FailureCode.PERMISSION_DENIED));
     if (outcome == null) {
       return;
     }
@@ -89,27 +100,58 @@ public final class ScheduleMachine implements StateMachine {
                   ? "The bucket has the limit of " + Limits.MAX_SCHEDULE_COUNT + " schedules"
                   : "The dates have over %d occurrences; backfill fewer at a time"
                       .formatted(Limits.MAX_BACKFILL_COUNT);
+          case PERMISSION_DENIED ->
+              "The stored schedule \"%s\" has a queue or a key outside the bearer token's prefixes"
+                  .formatted(name);
           default -> outcome.getRefusal().name();
         };
     root.confirmReply(call, Outcomes.createFailureReply(outcome.getRefusal(), message));
   }
 
-  private Outcome putSchedule(Command command) {
-    Schedule schedule = command.getPutSchedule();
+  private static boolean isPermitted(Call call, @Nullable Schedule stored) {
+    CallerScope scope = CallerScope.fromCommand(call.getCommand());
+    return stored == null
+        || (scope.coversQueue(stored.getQueue()) && scope.coversKey(stored.getKey()));
+  }
+
+  /** New times replace the stored ones only once those have no occurrence that is due. */
+  private void startPut(Call call, int waitedTickCount) {
+    Schedule schedule = call.getCommand().getPutSchedule();
+    Schedule previous = schedulesByName.get(schedule.getSchedule());
+    // One reading, so that no occurrence becomes due between the check and the change.
+    long nowMillis = root.getClusterTimeMillis();
+    if (previous == null
+        || hasSameTimes(previous, schedule)
+        || previous.getNextTimeMs() > nowMillis
+        || !isPermitted(call, previous)) {
+      applyOnce(call, schedule.getSchedule(), () -> putSchedule(schedule, nowMillis));
+    } else if (waitedTickCount == MAX_PUT_TICK_COUNT) {
+      call.sendFailure(
+          Failures.create(
+              FailureCode.UNAVAILABLE,
+              "The schedule \"%s\" is still enqueuing the missed occurrences of its present cron and time_zone; retry, or delete it to drop them"
+                  .formatted(schedule.getSchedule())));
+    } else if (call.isLive()) {
+      root.getScope().scheduleTask(TICK_MILLIS, () -> startPut(call, waitedTickCount + 1));
+    }
+  }
+
+  private static boolean hasSameTimes(Schedule first, Schedule second) {
+    return first.getCron().equals(second.getCron())
+        && first.getTimeZone().equals(second.getTimeZone());
+  }
+
+  private Outcome putSchedule(Schedule schedule, long nowMillis) {
     Schedule previous = schedulesByName.get(schedule.getSchedule());
     if (previous == null && schedulesByName.size() >= Limits.MAX_SCHEDULE_COUNT) {
       return Outcomes.createRefusal(FailureCode.TOO_LARGE);
     }
-    // A deployment that repeats its schedules must not drop the occurrences that are due.
-    boolean hasSameTimes =
-        previous != null
-            && previous.getCron().equals(schedule.getCron())
-            && previous.getTimeZone().equals(schedule.getTimeZone());
     long lastMillis = previous == null ? 0 : previous.getLastTimeMs();
+    // A deployment that repeats its schedules must not drop the occurrences that are due.
     long nextMillis =
-        previous != null && hasSameTimes
+        previous != null && hasSameTimes(previous, schedule)
             ? previous.getNextTimeMs()
-            : new Occurrences(schedule).findNext(Math.max(lastMillis, root.getClusterTimeMillis()));
+            : new Occurrences(schedule).findNext(Math.max(lastMillis, nowMillis));
     storeSchedule(schedule.toBuilder().setLastTimeMs(lastMillis).setNextTimeMs(nextMillis).build());
     return Outcome.newBuilder().setVersion(nextMillis).build();
   }
@@ -126,7 +168,8 @@ public final class ScheduleMachine implements StateMachine {
     Command.BackfillSchedule backfill = call.getCommand().getBackfillSchedule();
     String name = backfill.getSchedule();
     Schedule schedule = schedulesByName.get(name);
-    if (schedule == null) {
+    // The lookup would create a foreign queue.
+    if (schedule == null || !isPermitted(call, schedule)) {
       applyOnce(call, name, () -> Outcomes.createRefusal(FailureCode.NOT_FOUND));
       return;
     }

@@ -24,6 +24,7 @@ final class OccurrencesTest {
           0 0 29 2 *    | UTC           | 2027-01-01T00:00:00Z | 02-29T00:00:00Z
           0 9 * * 0,7   | UTC           | 2027-01-09T00:00:00Z | 01-10T09:00:00Z 01-17T09:00:00Z
           0 9 * * sun-THU | UTC         | 2027-01-08T00:00:00Z | 01-10T09:00:00Z 01-11T09:00:00Z
+          0 9 * * SUN-SUN | UTC         | 2027-01-08T00:00:00Z | 01-10T09:00:00Z 01-17T09:00:00Z
           0 9 * * 5-7   | UTC           | 2027-01-09T00:00:00Z | 01-09T09:00:00Z 01-10T09:00:00Z 01-15T09:00:00Z
           """)
   void followsTheZonesClocks(String cron, String zone, Instant start, String expectedTimes) {

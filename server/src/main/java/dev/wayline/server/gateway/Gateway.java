@@ -150,8 +150,9 @@ public final class Gateway {
                   ListingScope.narrowRequest(caller.principal(), request),
                   caller.connection().getHeldMillis(nowMillis)),
               fingerprint,
+              caller.principal().getScope(),
               nowMillis,
-              ResultFilter.wrapCallback(service, caller.principal(), request, call));
+              ResultFilter.wrapCallback(service, caller.principal(), request, nowMillis, call));
     } catch (RefusedException exception) {
       call.accept(exception.toResponse());
     } catch (RuntimeException exception) {

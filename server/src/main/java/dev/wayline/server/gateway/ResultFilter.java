@@ -10,6 +10,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Service;
 import dev.wayline.server.security.Authorization;
 import dev.wayline.server.security.ListingScope;
+import dev.wayline.server.security.NameMasking;
 import dev.wayline.server.security.Principal;
 import java.util.function.Consumer;
 
@@ -18,19 +19,33 @@ final class ResultFilter implements Consumer<Response> {
   private final Service service;
   private final Principal caller;
   private final Request request;
+  private final long arrivalMillis;
   private final Consumer<Response> callback;
   private final ListQueuesResponse.Builder visibleQueues = ListQueuesResponse.newBuilder();
 
   private ResultFilter(
-      Service service, Principal caller, Request request, Consumer<Response> callback) {
+      Service service,
+      Principal caller,
+      Request request,
+      long arrivalMillis,
+      Consumer<Response> callback) {
     this.service = service;
     this.caller = caller;
     this.request = request;
+    this.arrivalMillis = arrivalMillis;
     this.callback = callback;
   }
 
   static Consumer<Response> wrapCallback(
-      Service service, Principal caller, Request request, Consumer<Response> callback) {
+      Service service,
+      Principal caller,
+      Request request,
+      long arrivalMillis,
+      Consumer<Response> callback) {
+    Consumer<Response> masking =
+        caller.coversQueue("")
+            ? callback
+            : response -> callback.accept(NameMasking.maskResponse(caller.getScope(), response));
     return request.hasListQueues()
             || request.hasListMessages()
             || request.hasListKeys()
@@ -40,8 +55,8 @@ final class ResultFilter implements Consumer<Response> {
             || request.hasListSchedules()
             || request.hasListLimits()
             || request.hasGetClusterStatus()
-        ? new ResultFilter(service, caller, request, callback)
-        : callback;
+        ? new ResultFilter(service, caller, request, arrivalMillis, masking)
+        : masking;
   }
 
   @Override
@@ -80,14 +95,15 @@ final class ResultFilter implements Consumer<Response> {
         visibleQueues.addQueues(queue);
       }
     }
-    if ((visibleQueues.getQueuesCount() > 0 && caller.coversQueue(page.getNextPageToken()))
-        || page.getNextPageToken().isEmpty()) {
-      visibleQueues.setNextPageToken(page.getNextPageToken());
+    String nextToken = ListingScope.skipForeignQueues(caller, page.getNextPageToken());
+    if (nextToken.isEmpty()
+        || (visibleQueues.getQueuesCount() > 0 && nextToken.equals(page.getNextPageToken()))) {
+      visibleQueues.setNextPageToken(nextToken);
       callback.accept(Response.newBuilder().setListQueues(visibleQueues).build());
       return;
     }
     Request.Builder nextRequest = request.toBuilder();
-    nextRequest.getListQueuesBuilder().setPageToken(page.getNextPageToken());
-    service.call(nextRequest.build(), this);
+    nextRequest.getListQueuesBuilder().setPageToken(nextToken);
+    service.call(nextRequest.build(), arrivalMillis, this);
   }
 }

@@ -22,8 +22,10 @@ import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListSchedulesResponse;
 import dev.wayline.api.v1.ListedMessage;
 import dev.wayline.api.v1.PutKeyPolicyRequest;
+import dev.wayline.api.v1.PutScheduleRequest;
 import dev.wayline.api.v1.Schedule;
 import dev.wayline.api.v1.ServerStatus;
+import dev.wayline.core.schedule.ScheduleKeys;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -207,7 +209,10 @@ public final class Authorization {
           throw createDenial(caller, required, "group", group);
         }
       } else if (isKeyField(message, field)) {
-        String key = (String) message.getField(field);
+        String key =
+            message instanceof PutScheduleRequest schedule
+                ? ScheduleKeys.getKey(schedule)
+                : (String) message.getField(field);
         if (!(isNested && key.isEmpty()) && !(hasRights && caller.coversKey(key))) {
           throw createDenial(caller, required, "key", key);
         }

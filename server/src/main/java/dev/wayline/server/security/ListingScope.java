@@ -59,6 +59,17 @@ public final class ListingScope {
     return continued.build();
   }
 
+  /** Returns the first name from {@code start} on that the caller covers, or else "". */
+  public static String skipForeignQueues(Principal caller, String start) {
+    if (start.isEmpty() || caller.coversQueue(start)) {
+      return start;
+    }
+    return caller.queuePrefixes().stream()
+        .filter(prefix -> UTF8_ORDER.compare(prefix, start) > 0)
+        .min(UTF8_ORDER)
+        .orElse("");
+  }
+
   private static List<String> listRemainingPrefixes(Principal caller, Request request) {
     ListKeysRequest keys = request.getListKeys();
     ListGroupsRequest groups = request.getListGroups();

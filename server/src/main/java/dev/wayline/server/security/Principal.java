@@ -1,5 +1,6 @@
 package dev.wayline.server.security;
 
+import dev.wayline.core.port.CallerScope;
 import java.util.List;
 
 /** An authenticated caller. {@code name} is the token's label, never its secret. */
@@ -10,19 +11,14 @@ public record Principal(
       new Principal("unrestricted", Rights.ADMIN, List.of(""), List.of(""));
 
   public boolean coversKey(String key) {
-    return startsWithAny(key, keyPrefixes);
+    return getScope().coversKey(key);
   }
 
   public boolean coversQueue(String queue) {
-    return startsWithAny(queue, queuePrefixes);
+    return getScope().coversQueue(queue);
   }
 
-  private static boolean startsWithAny(String text, List<String> prefixes) {
-    for (String prefix : prefixes) {
-      if (text.startsWith(prefix)) {
-        return true;
-      }
-    }
-    return false;
+  public CallerScope getScope() {
+    return new CallerScope(keyPrefixes, queuePrefixes);
   }
 }

@@ -23,6 +23,7 @@ import dev.wayline.core.proto.Format;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -71,6 +72,49 @@ final class ScheduleTest {
     }
 
     assertEachOccurrenceOnce(firstMillis);
+  }
+
+  @Test
+  void newExpressionKeepsTheOccurrencesThatAreDue() {
+    long firstMillis = putSchedule("minutes", "* * * * *").getPutSchedule().getNextTimeMs();
+    script.cluster.killAllServers();
+    script.scheduler.runForMillis(300 * MINUTE_MILLIS);
+    script.cluster.startAllServers();
+
+    assertThat(putSchedule("minutes", "0 0 1 1 *").hasPutSchedule()).isTrue();
+    script.scheduler.runForMillis(3 * MINUTE_MILLIS);
+
+    List<Instant> occurrences = listOccurrences();
+    assertThat(occurrences)
+        .hasSizeBetween(300, 302)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, occurrences.size())
+                .mapToObj(index -> Instant.ofEpochMilli(firstMillis + index * MINUTE_MILLIS))
+                .toList());
+  }
+
+  @Test
+  void keyDefaultsToTheName() {
+    Request.Builder put = Request.newBuilder();
+    put.getPutScheduleBuilder()
+        .setSchedule("daily")
+        .setCron("0 0 * * *")
+        .setTimeZone("UTC")
+        .setQueue(QUEUE);
+
+    sendRequest(put);
+
+    assertThat(listSchedules()).extracting(Schedule::getKey).containsExactly("daily");
+  }
+
+  @Test
+  void refusesAStarredStepBesideAnotherDayField() {
+    for (String cron : List.of("0 9 1-7 * */7", " 0 9  */2 * MON", "0 9 */2 * */3")) {
+      assertThat(putSchedule("days", cron).getFailure().getMessage()).contains("ambiguous");
+    }
+    for (String cron : List.of("0 9 */2 * *", "0 9 */1 * MON", "0 9 1-31/2 * MON")) {
+      assertThat(putSchedule("days", cron).hasPutSchedule()).as(cron).isTrue();
+    }
   }
 
   @Test

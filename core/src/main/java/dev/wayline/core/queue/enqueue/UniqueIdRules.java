@@ -6,6 +6,7 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Payloads;
+import dev.wayline.core.port.CallerScope;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.Outcome;
@@ -76,14 +77,14 @@ public final class UniqueIdRules {
   }
 
   /** Describes the refusal of {@code duplicate}, whose group is not that of its original. */
-  public static Failure describeConflict(Outcome refusal, NewMessage duplicate) {
+  public static Failure describeConflict(Outcome refusal, NewMessage duplicate, CallerScope scope) {
     String original;
     if (!refusal.hasOriginalGroup()) {
       original = "outside that group, from before feature level 4";
     } else if (refusal.getOriginalGroup().isEmpty()) {
       original = "without a group";
     } else {
-      original = "of the group \"" + refusal.getOriginalGroup() + '"';
+      original = "of the group \"" + scope.maskName(refusal.getOriginalGroup()) + '"';
     }
     return Failures.create(
         refusal.getRefusal(),
