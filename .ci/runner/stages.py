@@ -10,7 +10,7 @@ from runner.junit import list_test_classes
 from runner.scheduler import Stage
 from runner.slots import CORE_COUNT
 
-PREVIOUS_RELEASE_COMMIT = "2999cb35"
+PREVIOUS_RELEASE_COMMIT = "3dddf129"
 OUTPUT_DIRECTORY = Path(".tools/test-output").resolve()
 MEMORY_GIBIBYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 30
 WORKER_COUNT = max(1, CORE_COUNT // 8)

@@ -52,7 +52,7 @@ class ResumedOldServerTest extends ClusterFixture {
   /** Comma-separated directories of built releases before 0.4.0. */
   static final String RELEASE_PROPERTY = "wayline.oldReleases";
 
-  /** That of the release from which the upgrade rolls. */
+  /** Those of the releases from which the upgrade rolls. */
   private static final String PREVIOUS_RELEASE_PROPERTY = "wayline.previousRelease";
 
   private static final int OLD_INDEX = 0;
@@ -89,6 +89,7 @@ class ResumedOldServerTest extends ClusterFixture {
     return Stream.concat(
         listOldReleases(),
         Stream.ofNullable(System.getProperty(PREVIOUS_RELEASE_PROPERTY))
+            .flatMap(Splitter.on(',')::splitToStream)
             .flatMap(ResumedOldServerTest::addLayouts));
   }
 
