@@ -4,9 +4,14 @@ import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.port.TenantUsage;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.Lease;
+import dev.wayline.core.proto.Outgoing;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Charges one root's leases and deliveries to their tenants: a queue, or a lease's owner. */
+/**
+ * Charges one root's leases, deliveries and outgoing follow-ups to their tenants: a queue, or a
+ * lease's owner.
+ */
 final class WorkRows {
   private static final int ROW_BYTES = 700;
 
@@ -32,7 +37,8 @@ final class WorkRows {
 
   /** Most changes keep the charge, whose counters all loops share. */
   private static boolean haveSameCharge(Entry first, Entry second) {
-    return first.hasMessage() == second.hasMessage()
+    return !first.hasOutgoing()
+        && first.hasMessage() == second.hasMessage()
         && first.getMessage().getBodyLengthsCount() == second.getMessage().getBodyLengthsCount()
         && first.getKey().hasLease() == second.getKey().hasLease()
         && first.getKey().getLease().equals(second.getKey().getLease());
@@ -55,6 +61,21 @@ final class WorkRows {
       tenants.addBytes(
           StateMemory.hashTenant(lease), sign * (leaseBytes + entry.getKey().getName().length()));
       memory.countStagedValues(lease, sign);
+    } else if (entry.hasOutgoing()) {
+      chargeOutgoing(entry.getOutgoing(), sign);
+    }
+  }
+
+  /** A completion is never refused, so a slow destination must stop its source's deliveries. */
+  private void chargeOutgoing(Outgoing outgoing, long sign) {
+    List<Outgoing> parts =
+        outgoing.getPartsCount() == 0 ? List.of(outgoing) : outgoing.getPartsList();
+    for (int start = 0, end = 1; start < parts.size(); end++) {
+      long sourceQueue = parts.get(start).getSourceQueue();
+      if (end == parts.size() || parts.get(end).getSourceQueue() != sourceQueue) {
+        tenants.addBytes(sourceQueue, sign * (end - start) * ROW_BYTES);
+        start = end;
+      }
     }
   }
 }

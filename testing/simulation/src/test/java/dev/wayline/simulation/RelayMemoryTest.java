@@ -8,6 +8,9 @@ import com.google.protobuf.ByteString;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.Delivery;
+import dev.wayline.api.v1.FailureCode;
+import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -54,6 +57,34 @@ final class RelayMemoryTest {
     }
 
     assertThat(script.getStatistics().getOutgoingCount()).isBetween(600L, 3000L);
+  }
+
+  /** The follow-ups of all these tasks would take three times the budget. */
+  @Test
+  void stalledDestinationsStopTheDeliveriesOfTheirSource() {
+    ScriptedCluster script = startCluster(/* budgetBytes= */ 2 << 20);
+    int taskCount = 100;
+    // This setting keeps the queue in one partition.
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(taskCount));
+    script.enqueueMessages(IntStream.range(0, taskCount).mapToObj(index -> "key" + index).toList());
+    int doneCount = 0;
+    for (; doneCount < taskCount; doneCount++) {
+      Response response =
+          script.clients.createCall(newDequeue(QUEUE)).withRetries(false).awaitResponse();
+      if (response.getFailure().getCode() == FailureCode.OVERLOADED) {
+        break;
+      }
+      assertThat(response.getDequeue().getMessagesList())
+          .as("task %s: %s", doneCount, response)
+          .hasSize(1);
+      createComplete(script, response.getDequeue().getMessages(0), "target", 80, 8).awaitSuccess();
+    }
+
+    assertThat(doneCount).isBetween(10, 30);
+    stalledRoots.clear();
+    script.scheduler.runForMillis(30_000);
+    assertThat(script.getStatistics().getOutgoingCount()).isZero();
+    assertThat(script.dequeueMessages(newDequeue(QUEUE))).hasSize(1);
   }
 
   /** A restart at once finds the follow-ups in one row, inline or flushed; a later one does not. */
