@@ -34,6 +34,7 @@ public final class StateMemory {
   private final AtomicLong recordBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong mergeBytes = new AtomicLong();
+  private final AtomicLong errorBytes = new AtomicLong();
   private final long budgetBytes;
   private final MemoryPool replyPool;
   private final MemoryPool followUpPool;
@@ -91,7 +92,9 @@ public final class StateMemory {
         hashTenant(lease), stagingBudgetBytes - stagedBytes.getTotalBytes());
   }
 
-  /** Returns the memory of each tenant's leases, deliveries and blocked keys. */
+  /**
+   * Returns the memory of each tenant's leases, deliveries, blocked keys and outgoing follow-ups.
+   */
   public TenantUsage getTenants() {
     return tenants;
   }
@@ -158,6 +161,20 @@ public final class StateMemory {
 
   public void releaseMergeBuffer(long byteCount) {
     mergeBytes.addAndGet(-byteCount);
+  }
+
+  /**
+   * Reserves a part of a further eighth of the budget for the errors that a nack copies into its
+   * messages' rows, until those are committed. One nack may exceed it.
+   */
+  public boolean tryReserveErrorBytes(long byteCount) {
+    long limitBytes = budgetBytes / 8;
+    return errorBytes.getAndUpdate(bytes -> bytes <= limitBytes ? bytes + byteCount : bytes)
+        <= limitBytes;
+  }
+
+  public void releaseErrorBytes(long byteCount) {
+    errorBytes.addAndGet(-byteCount);
   }
 
   /** Returns whether state that is only cached should be dropped. */

@@ -154,6 +154,15 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
         || (root != null && root.getCompactor().isBehind());
   }
 
+  /**
+   * Returns whether a flush is in progress, and the rows that await one exceed {@code maxBytes}.
+   */
+  boolean isFlushingMoreThan(long maxBytes) {
+    return root != null
+        && root.getCompactor().isFlushing()
+        && root.getTable().estimateUnflushedMemoryBytes() > maxBytes;
+  }
+
   void onOwnersChanged(Predicate<RootId> hasMoved) {
     Root current = root;
     if (current != null) {
@@ -403,6 +412,10 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     isReloadRequested = false;
     if (root != null) {
       root.close();
+      if (id.mayHavePartitions()) {
+        // The present task may still use the rows.
+        loop.execute(root.getTable()::releaseRowsWithoutDeadlines);
+      }
       discardedRoot = root;
       root = null;
     }
@@ -417,6 +430,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     }
     endMemoryWait();
     discardRoot();
+    discardedRoot = null;
     onClosed.accept(this, openCalls.copyCalls());
   }
 }

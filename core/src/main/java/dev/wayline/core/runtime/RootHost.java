@@ -40,6 +40,11 @@ public final class RootHost {
   /** Each run of an enqueue becomes a row, however few bytes it has. */
   private static final int ROW_OVERHEAD_BYTES = 600;
 
+  /** A delivery's own reservation covers an error of this size. */
+  private static final int MAX_UNRESERVED_ERROR_BYTES = 128;
+
+  private static final long MAX_UNFLUSHED_BYTES = 1 << 20;
+
   private final Storage storage;
   private final LoopContext context;
   private final MachineFactory machines;
@@ -94,7 +99,7 @@ public final class RootHost {
     evictUnderPressure();
     RootCache cache = caches.get(call.getRootId());
     int dataBytes = getDataBytes(call.getCommand());
-    if (isOverloaded(call, cache, dataBytes)) {
+    if (isOverloaded(call, cache, dataBytes) || !tryReserveErrorBytes(call, cache)) {
       call.sendFailure(FailureCode.OVERLOADED, "exceeds what the server or the store can take now");
       return;
     }
@@ -106,7 +111,7 @@ public final class RootHost {
     openBytes += dataBytes + CALL_OVERHEAD_BYTES;
     call.setFinishListener(
         () -> {
-          openBytes -= dataBytes + CALL_OVERHEAD_BYTES;
+          releaseBytes(call, dataBytes);
           target.getOpenCalls().removeCall(call);
         });
     call.startDeadlineTimer();
@@ -215,10 +220,46 @@ public final class RootHost {
     caches.remove(id, cache);
     keyRetention.removeKey(cache);
     for (Call call : openCalls) {
-      openBytes -= getDataBytes(call.getCommand()) + CALL_OVERHEAD_BYTES;
+      releaseBytes(call, getDataBytes(call.getCommand()));
       call.resetRoute();
       context.rerouter().accept(call);
     }
+  }
+
+  private void releaseBytes(Call call, int dataBytes) {
+    openBytes -= dataBytes + CALL_OVERHEAD_BYTES;
+    if (call.getCommand().hasNack() && dataBytes > 0) {
+      storage.stateMemory().releaseErrorBytes(dataBytes);
+    }
+  }
+
+  /**
+   * A nack ends work, so a full server must admit it. The errors leave memory with the next flush,
+   * which therefore sets their pace.
+   */
+  private boolean tryReserveErrorBytes(Call call, @Nullable RootCache cache) {
+    int errorBytes = getErrorBytes(call.getCommand());
+    if (errorBytes == 0) {
+      return true;
+    }
+    StateMemory memory = storage.stateMemory();
+    boolean isReserved =
+        !(memory.isUnderPressure()
+                && cache != null
+                && cache.isFlushingMoreThan(MAX_UNFLUSHED_BYTES))
+            && memory.tryReserveErrorBytes(errorBytes);
+    if (!isReserved) {
+      storage.counters().incrementCounter(Counter.MEMORY_REFUSALS);
+    }
+    return isReserved;
+  }
+
+  /** Returns what a nack's long error adds to the rows of its messages, or else 0. */
+  private static int getErrorBytes(Command command) {
+    int byteCount = command.hasNack() ? command.getNack().getReason().getSerializedSize() : 0;
+    return byteCount > MAX_UNRESERVED_ERROR_BYTES
+        ? byteCount * command.getNack().getReceiptsCount()
+        : 0;
   }
 
   private boolean isOverloaded(Call call, @Nullable RootCache cache, int dataBytes) {
@@ -268,6 +309,6 @@ public final class RootHost {
     return CommandType.of(command).addsData()
         ? command.getSerializedSize()
             + ROW_OVERHEAD_BYTES * Math.max(0, command.getEnqueue().getBatchesCount() - 1)
-        : 0;
+        : getErrorBytes(command);
   }
 }

@@ -286,6 +286,15 @@ public final class Table {
     work.close(residentRows.values());
   }
 
+  /**
+   * Frees the rows of a closed table that {@link #inheritExpiries} does not need. Its memory is no
+   * longer counted, but timers and open requests retain it for seconds.
+   */
+  public void releaseRowsWithoutDeadlines() {
+    residentRows.values().removeIf(row -> row.next == null);
+    pinnedEntries.clear();
+  }
+
   void releaseSegment(SegmentRef segment) {
     space.removeSegment(segment);
     fetcher.cache.removeSegment(segment);
