@@ -35,6 +35,8 @@ public final class TaskScope {
   public void close() {
     isClosed = true;
     List.copyOf(closeListeners).forEach(Runnable::run);
+    // A cancelled poll keeps its scope until the other server has answered.
+    closeListeners.clear();
   }
 
   /** Runs {@code listener} when the scope closes, unless the result is cancelled before. */
@@ -131,6 +133,7 @@ public final class TaskScope {
       closeListeners.remove(onClose);
       callback = null;
       handle.cancel();
+      handle = Cancellable.NONE;
     }
   }
 }

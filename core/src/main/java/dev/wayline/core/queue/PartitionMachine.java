@@ -252,8 +252,8 @@ final class PartitionMachine {
     if (consumers.getWaiterCount() == 0) {
       scheduler.getSubqueues().listCursors().forEach(SubqueueCursor::releaseData);
       scheduler.blocked.releaseData();
-      consumers.freeUnclaimedDeliveries();
     }
+    consumers.freeUnclaimedDeliveries();
     administration.forgetEndedCalls();
     scheduler.listScans(false).forEach(SharedScan::start);
     startJobs();
@@ -289,6 +289,7 @@ final class PartitionMachine {
 
   void onRootClosed() {
     scheduler.deliveries.abandonGrants();
+    scheduler.blocked.onRootClosed();
   }
 
   void evict() {

@@ -390,6 +390,21 @@ public final class BlockedTasks {
     listWaitingKeys().forEach(key -> key.getSubqueues().releaseData());
   }
 
+  /** Frees the keys once the present task has ended, since a closed root is not counted. */
+  public void onRootClosed() {
+    if (keyCount > 0) {
+      partition.root.getStorage().loop().execute(this::releaseKeys);
+    }
+  }
+
+  private void releaseKeys() {
+    waitingKeys.forEach(key -> key.subqueues = null);
+    waitingKeys.clear();
+    keysByName.clear();
+    List.of(firstChecks, unblockedKeys, deferredKeys)
+        .forEach(queues -> queues.listNodes().forEach(queues::remove));
+  }
+
   /** Forgets the subqueues, whose rows a purge has made unreachable. */
   void clearSubqueues() {
     listWaitingKeys().forEach(this::removeSubqueues);

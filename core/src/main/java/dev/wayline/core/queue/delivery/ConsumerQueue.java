@@ -172,10 +172,14 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
     }
   }
 
-  /** Removes and returns a waiting call that has nothing else to take, or returns null. */
+  /**
+   * Removes and returns a waiting call that has nothing else to take, or returns null. Under a
+   * limit or a pause, a call may wait for a quota, and a task that it took would stay resident.
+   */
   public @Nullable CallView pollIdleWaiter() {
     boolean isIdle =
         countIdle() > 0
+            && !scheduler.limit.isEnabled()
             && !scheduler.hasReady()
             && waiters.getFirst().isLive()
             && !isImmediateNext(waiters.getFirst().getCommand());
@@ -424,6 +428,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
    */
   public void freeUnclaimedDeliveries() {
     if (deliveries.getReadyCount() > 0
+        && (waiters.isEmpty() || !scheduler.hasReady())
         && claimer.isIdle()
         && !root.getStateMemory().isWithinShare(partition.getRoutes().digest().high())) {
       scheduler.requeueReadyRows();

@@ -334,6 +334,8 @@ public final class DeliveryTable {
       backingOffCount += count;
     } else if (row.state.isReady()) {
       readyCount += count;
+      // Only a row that is not ready gains or loses its body.
+      partition.root.getMemory().addBytes(row.body == null ? 0 : (long) sign * row.body.size());
     }
     if (row.state == DeliveryState.PREFETCHED) {
       prefetchedCount += count;
