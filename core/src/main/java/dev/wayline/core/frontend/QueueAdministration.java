@@ -1,6 +1,7 @@
 package dev.wayline.core.frontend;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
@@ -28,12 +29,13 @@ import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Empty;
-import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.admin.QueueCounts;
 import dev.wayline.core.runtime.Outcomes;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -385,12 +387,37 @@ final class QueueAdministration {
           partitionIndexLimit,
           command,
           1,
-          later -> next.accept(Stream.concat(replies.stream(), later.stream()).toList()));
+          later -> endPurge(clientRequest, queue, replies, later, next));
     } else if (partitionIndexLimit > replies.size()) {
       sendToPartitions(clientRequest, queue, partitionIndexLimit, command, 1, next);
     } else {
       next.accept(replies);
     }
+  }
+
+  /** Lets the groups end that have lost messages, now that no follow-up can meet the purge. */
+  private static void endPurge(
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      List<Reply> firstRound,
+      List<Reply> secondRound,
+      Consumer<List<Reply>> next) {
+    Map<Integer, Command> commandsByIndex = new TreeMap<>();
+    for (List<Reply> replies : List.of(firstRound, secondRound)) {
+      for (int index = 0; index < replies.size(); index++) {
+        long id = replies.get(index).getOutcome().getOpenPurgeId();
+        if (id != 0) {
+          commandsByIndex.put(
+              index, Command.newBuilder().setPurge(EMPTY).setEndedPurgeId(id).build());
+        }
+      }
+    }
+    sendCommands(
+        clientRequest,
+        queue,
+        commandsByIndex,
+        2,
+        _ -> next.accept(Stream.concat(firstRound.stream(), secondRound.stream()).toList()));
   }
 
   private static void sendToPartitions(
@@ -400,27 +427,42 @@ final class QueueAdministration {
       Command.Builder command,
       int round,
       Consumer<List<Reply>> next) {
-    Join.<PartitionRef, Reply>runAll(
-        IntStream.range(0, partitionIndexLimit).mapToObj(queue::getPartition).toList(),
-        (partition, onReply, onFailure) ->
+    Command built = command.build();
+    sendCommands(
+        clientRequest,
+        queue,
+        Maps.toMap(IntStream.range(0, partitionIndexLimit).iterator(), _ -> built),
+        round,
+        next);
+  }
+
+  private static void sendCommands(
+      ClientRequest clientRequest,
+      QueueRoutes queue,
+      Map<Integer, Command> commandsByIndex,
+      int round,
+      Consumer<List<Reply>> next) {
+    Join.<Map.Entry<Integer, Command>, Reply>runAll(
+        List.copyOf(commandsByIndex.entrySet()),
+        (step, onReply, onFailure) ->
             PartitionCaller.sendStep(
                 clientRequest,
                 queue,
-                partition,
-                command.clone(),
+                queue.getPartition(step.getKey()),
+                step.getValue().toBuilder(),
                 round,
                 reply -> {
-                  if (reply.hasFailure()) {
+                  if (!reply.hasFailure()) {
+                    onReply.accept(reply);
+                  } else if (step.getValue().hasGetCounts()) {
                     onFailure.accept(reply.getFailure());
                   } else {
-                    onReply.accept(reply);
+                    // Other roots may have applied their parts.
+                    onFailure.accept(Outcomes.toUnknown(reply.getFailure()));
                   }
                 }),
         next,
-        // Other roots may have applied their parts.
-        failure ->
-            clientRequest.sendFailure(
-                command.hasGetCounts() ? failure : Outcomes.toUnknown(failure)));
+        clientRequest::sendFailure);
   }
 
   private static MessageCountResponse sumCounts(List<Reply> replies) {

@@ -5,6 +5,7 @@ import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.GroupTotals;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
 import dev.wayline.core.proto.Outcome;
@@ -25,6 +26,7 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.RootView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -38,6 +40,7 @@ public final class PartitionAdministration {
   private final DeliveryScheduler scheduler;
   private final Outbox outbox;
   private final PurgeCleaner cleaner;
+  private final PurgeReservations reservations;
   private final MessageEditor editor;
   private final HeldPollCounts heldPolls = new HeldPollCounts();
   private final List<CallView> listingCalls = new ArrayList<>(0);
@@ -55,6 +58,7 @@ public final class PartitionAdministration {
     this.outbox = outbox;
     this.applyPendingChanges = applyPendingChanges;
     cleaner = new PurgeCleaner(partition);
+    reservations = new PurgeReservations(partition);
     editor = new MessageEditor(partition, scheduler, outbox, this::getMoveIndexLimit);
   }
 
@@ -210,6 +214,7 @@ public final class PartitionAdministration {
   private void closeIfEmpty(CallView call) {
     if (!isEmpty()
         || cleaner.isRunning()
+        || reservations.isOpen()
         || scheduler.getSubqueues().sequencer.hasWork()
         || !partition.groups.isReported()) {
       effects.sendFailure(
@@ -247,16 +252,23 @@ public final class PartitionAdministration {
    * once more.
    */
   private void applyPurge(CallView call) {
-
+    if (call.getCommand().getEndedPurgeId() != 0) {
+      reservations.endPurge(call.getCommand().getEndedPurgeId());
+      effects.confirmReply(call, Reply.getDefaultInstance());
+      return;
+    }
     Outcome outcome =
         root.getDeduplicator()
             .applyOnce(
                 call,
-                () ->
-                    Outcome.newBuilder()
-                        .setMessageCount(purgeMessages())
-                        .setPartitionIndexLimit(getMoveIndexLimit())
-                        .build());
+                () -> {
+                  Map<String, GroupTotals> previousCounts = partition.getGroupCounts();
+                  return Outcome.newBuilder()
+                      .setMessageCount(purgeMessages())
+                      .setOpenPurgeId(reservations.reserveGroups(previousCounts))
+                      .setPartitionIndexLimit(getMoveIndexLimit())
+                      .build();
+                });
     if (outcome != null) {
       effects.requestCommit();
       outbox.awaitMoves(

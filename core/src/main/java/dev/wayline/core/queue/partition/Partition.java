@@ -6,6 +6,7 @@ import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Command.Holder;
+import dev.wayline.core.proto.GroupTotals;
 import dev.wayline.core.proto.NewBatch;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.PartitionState;
@@ -21,6 +22,7 @@ import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.table.RowKind;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** What the parts of a {@code PartitionMachine} share: its identity and its stored counters. */
@@ -29,6 +31,7 @@ public final class Partition extends SubqueueContext implements HostPartition {
   public final GroupAccounting groups;
   public final RetainedRows retained;
 
+  private final GroupCountsTable groupCountsTable;
   private final RowKey deliveryPrefix;
 
   private QueueRoutes routes;
@@ -43,6 +46,7 @@ public final class Partition extends SubqueueContext implements HostPartition {
       Runnable onChange) {
     super(root, digest, stored, onChange);
 
+    this.groupCountsTable = groupCountsTable;
     this.retained = retained;
 
     deliveryPrefix = RowKind.DELIVERY.toKey().withDigest(digest);
@@ -73,6 +77,11 @@ public final class Partition extends SubqueueContext implements HostPartition {
   @Override
   public int getIndex() {
     return reference.getIndex();
+  }
+
+  /** Returns a copy of the partition's counts of each group. */
+  public Map<String, GroupTotals> getGroupCounts() {
+    return groupCountsTable.getCounts(reference);
   }
 
   public boolean isPaused() {
