@@ -22,5 +22,17 @@ A refund on the forwarding server's word was rejected without an implementation,
 
 A second write for each delivery only moves the crash point: it either precedes the reply, or follows it.
 
+**No server can refund it (2027-01-10).** Take the last write that an owner completes before it sends a delivery, under any protocol. Let the owner crash just before the send, or just after it, when the reply is already on its way.
+Both leave the same bucket, and the consumer of the second may crash before any further call. So the next owner acts alike in both. If it refunds, the second message is delivered more than `max_attempts` times; if not, the first has used an attempt unseen.
+`crashesBeforeAndAfterTheReplyLeaveTheSameBucket` builds both histories, and compares every object.
+
+| Attempt | Result |
+|---|---|
+| Store every claim as `is_unsent`, and clear that in a commit after the reply | Built. `unknownDequeueUsesNoAttempt` then passes, but a message with `max_attempts=1` is delivered twice, and 4 of 100 random seeds fail, since two consumers get the same `attempt`. It also adds a commit after each dequeue. Rejected |
+| Refund when the client retries | Not built. A request ID may be repeated by a client or proxy that already has the reply, so the server cannot take a retry as proof. That needs a new statement in the API, and helps no consumer that has gone |
+| Keep the knowledge in the process | Built for the case that it can decide: [a reload of the owner's own version](reload-forgets-unsent-delivery.md) |
+
+Counting is the safer side: the message is a dead letter that can be redriven, where a refund would silently repeat work that was meant to run once.
+
 **Tests.** `OmittedDeliveryTest.successfulDequeueUsesNoAttemptOfATaskThatItOmits` and `UndeliveredAttemptTest.deliveryOfTimedOutDequeueUsesNoAttemptAfterACrash` fail without the fixes.
 `OmittedDeliveryTest.unknownDequeueUsesNoAttempt` is expected to fail.

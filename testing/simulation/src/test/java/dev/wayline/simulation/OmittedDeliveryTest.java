@@ -5,13 +5,20 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.SimulatedStore;
+import dev.wayline.simulator.model.WriteRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +56,50 @@ final class OmittedDeliveryTest {
 
     long deadCount = script.getStatistics().getDeadCount();
     expectFailure(() -> assertThat(deadCount).isZero());
+  }
+
+  /** So a refund after the first crash would exceed {@code max_attempts} after the second. */
+  @Test
+  void crashesBeforeAndAfterTheReplyLeaveTheSameBucket() {
+    ScriptedCluster unsent = crashAfterClaim(/* sendsReply= */ false);
+    ScriptedCluster sent = crashAfterClaim(/* sendsReply= */ true);
+
+    assertThat(readObjects(unsent)).isNotEmpty().isEqualTo(readObjects(sent));
+    sent.cluster.startAllServers();
+    sent.scheduler.runForMillis(30_000);
+    assertThat(sent.dequeueMessages(newDequeue(QUEUE))).isEmpty();
+  }
+
+  private static ScriptedCluster crashAfterClaim(boolean sendsReply) {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, 1, _ -> {});
+    script.configureQueue(QueueSettings.newBuilder().setMaxAttempts(1));
+    script.enqueueMessage("");
+    script.scheduler.runForMillis(1_000);
+    WriteRule heldClaim = WriteRule.of(WriteRule.Action.HOLD_REPLY, "/queue/");
+    script.cluster.getStore().addWriteRule(heldClaim);
+    List<Response> responses = new ArrayList<>();
+    script.startUnrecorded(
+        Request.newBuilder().setDequeue(newDequeue(QUEUE).setVisibilityMs(5_000)), responses::add);
+    script.measureMillisUntil(() -> script.cluster.getStore().getInterceptedCount(heldClaim) > 0);
+    script.cluster.setStoreRequestFilter((_, request) -> !request.isWrite());
+    script.scheduler.runForMillis(200);
+    if (sendsReply) {
+      script.cluster.getStore().removeWriteRule(heldClaim);
+      script.measureMillisUntil(() -> !responses.isEmpty());
+      assertThat(responses.getFirst().getDequeue().getMessagesCount()).isEqualTo(1);
+    } else {
+      assertThat(responses).isEmpty();
+    }
+    script.cluster.killAllServers();
+    script.cluster.setStoreRequestFilter((_, _) -> true);
+    return script;
+  }
+
+  private static Map<String, ByteString> readObjects(ScriptedCluster script) {
+    SimulatedStore store = script.cluster.getStore();
+    return Maps.toMap(
+        Lists.transform(store.listObjects(""), ObjectSummary::name),
+        name -> ByteString.copyFrom(store.readObject(name)));
   }
 
   private static List<Result> runDequeues() {
