@@ -87,8 +87,16 @@ final class OutageScenarioTest {
       // The budget of the outage would hide a spike that recurs in every window.
       assertThat(recovered.getStoreRequestsPerSecond())
           .isLessThan(1.2 * REQUIRED_WRITES_PER_SECOND);
-      assertThat(recovered.hotCycles()).isGreaterThan(healthy.hotCycles() / 2);
-      assertThat(recovered.otherCycles()).isGreaterThan(healthy.otherCycles() * 2 / 3);
+      // One window can lack CPU time. HotLeaseOutageTest bounds the time of this recovery.
+      waitUntil(
+          "the normal cycle counts, without a retry storm",
+          () -> {
+            Counts window = recordTimeline(scenario, 1);
+            assertThat(window.getStoreRequestsPerSecond())
+                .isLessThanOrEqualTo(1.5 * REQUIRED_WRITES_PER_SECOND);
+            return window.hotCycles() > healthy.hotCycles() / 2
+                && window.otherCycles() > healthy.otherCycles() * 2 / 3;
+          });
       // Pacing hides any latency below 1 s from the cycle count.
       waitUntil(
           "the other keys' normal latency",
