@@ -22,7 +22,14 @@ class StoredPipelineTest extends ClusterFixture {
   @AutoClose private LocalCluster backupStore;
 
   @ParameterizedTest
-  @CsvSource({"OBJECTS, 0.3.0", "PACKED, 0.3.0", "OBJECTS, 0.4.0", "PACKED, 0.4.0", "OBJECTS, 0.5.0", "PACKED, 0.5.0"})
+  @CsvSource({
+    "OBJECTS, 0.3.0",
+    "PACKED, 0.3.0",
+    "OBJECTS, 0.4.0",
+    "PACKED, 0.4.0",
+    "OBJECTS, 0.5.0",
+    "PACKED, 0.5.0"
+  })
   void opensReleasedBucket(Layout layout, String version) throws Exception {
     startCluster(createOptions(layout).setServerCount(0));
     Path archive = RELEASE_DIRECTORY.resolve(layout + "-" + version + ".zip");
