@@ -185,11 +185,11 @@ def test_another_endpoint_resumes_the_session_unless_it_was_refused(
     context.sslsocket_class = RecordingSocket
     endpoints = [endpoint, endpoint.replace("127.0.0.1", "localhost")]
     with wayline.Client(endpoints, tls=context, bearer_token=bearer_token) as client:
-        for _ in endpoints:
+        for _ in range(3):
             with (
                 contextlib.nullcontext() if is_resumed else pytest.raises(wayline.AccessDeniedError)
             ):
                 client.get_lease("etl/a")
             client._caller._endpoints.reverse()
     assert {host for host, _ in sockets} == {"127.0.0.1", "localhost"}
-    assert [is_reused for _, is_reused in sockets] == [False, is_resumed]
+    assert [is_reused for _, is_reused in sockets] == ([False, True] if is_resumed else [False] * 3)

@@ -272,8 +272,9 @@ class Endpoint:
 
     def _record_refusal(self, failure: AttemptError) -> None:
         """A resumed session has its first certificate, which the context may have replaced."""
-        if failure.error.code in ("CERTIFICATE_REFUSED", "UNAUTHENTICATED"):
+        if self._tls and failure.error.code in ("CERTIFICATE_REFUSED", "UNAUTHENTICATED"):
             self._tls_sessions.forget_session()
+            self.close()
 
     def close(self) -> None:
         # No socket is polled, because the collector may have finalized it before this endpoint.

@@ -60,10 +60,10 @@ final class DeadlineChain {
     }
   }
 
-  /** Returns 0 for a missing or empty file. Unlike a channel, this works after an interrupt. */
+  /** Returns 0 for a missing or empty file. */
   private static long readNumber(File file) {
     try {
-      return Long.parseLong(Files.asCharSource(file, US_ASCII).read().strip());
+      return Long.parseLong(SmallFiles.readText(file).strip());
     } catch (IOException | NumberFormatException _) {
       return 0;
     }

@@ -1,7 +1,6 @@
 package dev.wayline.cli;
 
 import static com.google.common.collect.Comparators.min;
-import static com.google.common.io.Files.asCharSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -107,7 +106,7 @@ final class GuardedCommand implements AutoCloseable {
       throws IOException {
     this.remainingTime = remainingTime;
     marginCentis = toCentis(ttl) / 10;
-    directory = Files.createTempDirectory("wayline-");
+    directory = Files.createTempDirectory(Input.selectTemporaryDirectory(), "wayline-");
     permitFile = Files.createFile(directory.resolve("permit")).toFile();
     statusFile = directory.resolve("status").toFile();
     deadlineChain = new DeadlineChain(directory.toFile());
@@ -271,7 +270,7 @@ final class GuardedCommand implements AutoCloseable {
       pipeReaders.recordReaders(tree.listProcesses().stream().map(ProcessStatus::id).toList());
     }
     if (remainingProcesses == null && statusFile.length() > 0) {
-      exitStatus = Integer.parseInt(asCharSource(statusFile, UTF_8).read().strip());
+      exitStatus = Integer.parseInt(SmallFiles.readText(statusFile).strip());
       remainingProcesses = new RemainingProcesses(tree, pipeReaders);
     }
     if (remainingProcesses == null && !isRunning(tree.reaperId())) {

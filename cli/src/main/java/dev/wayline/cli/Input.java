@@ -98,9 +98,18 @@ final class Input {
 
   /** Creates a private file that is deleted when the process exits. */
   static Path createTemporaryFile() throws IOException {
-    Path file = Files.createTempFile("wayline-", "");
+    Path file = Files.createTempFile(selectTemporaryDirectory(), "wayline-", "");
     file.toFile().deleteOnExit();
     return file;
+  }
+
+  /** The JVM ignores TMPDIR. Its own setting goes first, unless that is the default. */
+  static Path selectTemporaryDirectory() {
+    String jvmDirectory = System.getProperty("java.io.tmpdir");
+    Path directory = Path.of(System.getenv().getOrDefault("TMPDIR", ""));
+    boolean isUsable =
+        directory.isAbsolute() && Files.isDirectory(directory) && Files.isWritable(directory);
+    return isUsable && jvmDirectory.equals("/tmp") ? directory : Path.of(jvmDirectory);
   }
 
   static String describeFile(Path file) {

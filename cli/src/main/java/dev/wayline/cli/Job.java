@@ -47,6 +47,14 @@ final class Job implements AutoCloseable {
     Duration resumeTimeout = ClientOptions.DEFAULT_RESUME_TIMEOUT;
   }
 
+  private static final List<String> KEY_VARIABLES =
+      List.of(
+          "WAYLINE_KEY",
+          "WAYLINE_FENCING_TOKEN",
+          "WAYLINE_STATE_VERSION",
+          "WAYLINE_STATE_FILE",
+          "WAYLINE_PROGRESS_FILE");
+
   private final Options options;
   private final GuardedCommand guard;
   private final BooleanSupplier isCancelled;
@@ -62,6 +70,8 @@ final class Job implements AutoCloseable {
     this.command = command;
     isCancelled = () -> grant instanceof ReceivedMessage message && message.isCancelled();
     this.environment.putAll(environment);
+    // A message without a key would otherwise get those of an outer `lease run` or `work`.
+    KEY_VARIABLES.forEach(this.environment::remove);
     guard = new GuardedCommand(grant::peekRemainingTime, options.ttl, options.resumeTimeout);
     newStateFile = guard.getDirectory().resolve("new-state");
     followUpsFile = guard.getDirectory().resolve("follow-ups.jsonl");

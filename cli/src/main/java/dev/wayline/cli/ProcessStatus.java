@@ -1,11 +1,8 @@
 package dev.wayline.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.collect.Maps;
-import java.io.FileInputStream;
+import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +58,8 @@ record ProcessStatus(
 
   /** Returns empty if the process no longer exists. */
   static Optional<ProcessStatus> readStatus(int id) {
-    // Unlike a channel, this stream also works on an interrupted thread.
-    try (InputStream input = new FileInputStream("/proc/" + id + "/stat")) {
-      String text = new String(input.readAllBytes(), ISO_8859_1);
+    try {
+      String text = SmallFiles.readText(new File("/proc/" + id + "/stat"));
       // The name, in parentheses, may have any character.
       String[] fields = text.substring(text.lastIndexOf(')') + 1).strip().split(" ", -1);
       return fields.length <= EXIT_CODE_INDEX

@@ -1,9 +1,6 @@
 package dev.wayline.cli;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.google.common.base.Splitter;
-import com.google.common.io.Files;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,7 +25,7 @@ record ProcessTree(int reaperId, int leaderId) {
   /** Returns empty until start-command.sh has written the IDs into the guard's directory. */
   static Optional<ProcessTree> readIds(File directory) {
     try {
-      String text = Files.asCharSource(new File(directory, IDS_FILE_NAME), US_ASCII).read();
+      String text = SmallFiles.readText(new File(directory, IDS_FILE_NAME));
       List<String> ids = Splitter.on(' ').trimResults().splitToList(text);
       return text.endsWith("\n") && ids.size() == 2
           ? Optional.of(new ProcessTree(Integer.parseInt(ids.get(0)), Integer.parseInt(ids.get(1))))
@@ -86,7 +83,7 @@ record ProcessTree(int reaperId, int leaderId) {
     File[] threads = new File("/proc/" + processId + "/task").listFiles();
     for (File thread : Objects.requireNonNullElse(threads, new File[0])) {
       try {
-        String text = Files.asCharSource(new File(thread, "children"), US_ASCII).read();
+        String text = SmallFiles.readText(new File(thread, "children"));
         Splitter.on(' ')
             .omitEmptyStrings()
             .split(text)

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
-import com.google.common.io.Files;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
@@ -139,7 +138,7 @@ final class Subreaper {
   private static List<byte[]> encodeEnvironment(Map<String, String> environment)
       throws IOException {
     Map<String, byte[]> inherited = new HashMap<>();
-    String text = Files.asCharSource(new File("/proc/self/environ"), ISO_8859_1).read();
+    String text = SmallFiles.readText(new File("/proc/self/environ"));
     for (String entry : Splitter.on('\0').split(text)) {
       byte[] bytes = entry.getBytes(ISO_8859_1);
       inherited.put(new String(bytes, UTF_8), bytes);

@@ -52,6 +52,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
   /** What a delivery's end says about its message and this worker. */
   private enum Ending {
     COMPLETED,
+    /** The command was stopped because of its group, which is no failure of this worker. */
+    CANCELLED,
     FAILED,
     /** The worker is at fault, so the attempt is refunded. */
     NOT_STARTED,
@@ -330,10 +332,10 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
           failureBackoff.recordFailure(delivery.getReceipt());
           message.refundAttempt(Duration.ZERO, result.error);
         }
-        case INTERRUPTED -> message.refundAttempt(Duration.ZERO, result.error);
+        case INTERRUPTED, CANCELLED -> message.refundAttempt(Duration.ZERO, result.error);
       }
       pause = failureBackoff.drawPause();
-      if (result.status != 0) {
+      if (result.status != 0 && result.ending != Ending.CANCELLED) {
         lastFailureStatus = result.status;
       }
     }
@@ -363,7 +365,8 @@ final class WorkCommand extends ClientCommand implements Callable<Integer> {
         boolean isInterruption = code == FailureCode.FENCED || Failures.isRetryable(code);
         return reportFailure(isInterruption ? Ending.INTERRUPTED : Ending.FAILED, e);
       } catch (CancellationException e) {
-        return new JobResult(Ending.INTERRUPTED, 0, Objects.toString(e.getMessage()));
+        return new JobResult(
+            Ending.CANCELLED, Signals.SIGTERM_STATUS, Objects.toString(e.getMessage()));
       } catch (TimeoutException | RuntimeException e) {
         return reportFailure(Ending.FAILED, e);
       } catch (InterruptedException e) {

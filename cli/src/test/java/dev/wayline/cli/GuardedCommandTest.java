@@ -60,6 +60,28 @@ class GuardedCommandTest {
     }
   }
 
+  /** The guard asks for the remaining time at each of its steps. */
+  @Test
+  void interruptAtEachStepEndsTheCommand() throws Exception {
+    for (int stepIndex = 0; stepIndex < 30; stepIndex++) {
+      AtomicInteger remainingStepCount = new AtomicInteger(stepIndex);
+      Supplier<Optional<Duration>> remainingTime =
+          () -> {
+            if (remainingStepCount.getAndDecrement() == 0) {
+              Thread.currentThread().interrupt();
+            }
+            return Optional.of(TTL);
+          };
+      try (GuardedCommand guard = new GuardedCommand(remainingTime, TTL, TTL)) {
+        assertThat(startScript(guard, "exec sleep 600"))
+            .as("after an interrupt at step %d", stepIndex)
+            .failsWithin(Duration.ofSeconds(60))
+            .withThrowableThat()
+            .withCauseInstanceOf(InterruptedException.class);
+      }
+    }
+  }
+
   @Test
   void killsACommandThatIgnoresSigtermAfterTheGracePeriod() throws Exception {
     Path pidFile = directory.resolve("pid");

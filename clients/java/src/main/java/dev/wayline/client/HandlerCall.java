@@ -32,6 +32,10 @@ final class HandlerCall {
   private static final long MIN_TIMER_NANOS = MILLISECONDS.toNanos(10);
   private static final long SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_TERMINATION_NANOS = SECONDS.toNanos(5);
+
+  /** The time for the threads of an executor to end, if the handler has shut it down. */
+  private static final long POOL_SHUTDOWN_NANOS = SECONDS.toNanos(2);
+
   private static final int EXIT_STATUS = 124;
 
   private final Handler handler;
@@ -169,6 +173,7 @@ final class HandlerCall {
     try {
       try {
         // Before the interrupt, because the handler's cleanup could leave orphans.
+        subprocesses.recordPoolChildren(threads.listPoolThreads());
         subprocesses.listRunning(threads.listRunning());
       } finally {
         successor = message.renewer.handOver();
@@ -187,13 +192,22 @@ final class HandlerCall {
     // A handler that has ended its message holds no key, and is no reason to end the process.
     boolean mayHalt = isHeld(renewer) || message.renewer.loss.isDone();
     long signalNanos = System.nanoTime();
+    boolean hasSentSigterm = false;
     Set<Thread> interruptedThreads = new HashSet<>();
-    for (boolean isFirstScan = true; ; isFirstScan = false) {
+    long lastWorkNanos = signalNanos;
+    while (true) {
       // The handler and its threads can start a subprocess until they end, so they are read first.
       boolean isHandlerRunning = !hasReturned;
       List<Thread> runningThreads = threads.listRunning();
+      subprocesses.recordPoolChildren(threads.listPoolThreads());
       Set<ProcessHandle> processes = subprocesses.listRunning(runningThreads);
-      if (!isHandlerRunning && runningThreads.isEmpty() && processes.isEmpty()) {
+      if (isHandlerRunning || !runningThreads.isEmpty() || !processes.isEmpty()) {
+        lastWorkNanos = System.nanoTime();
+      } else if (subprocesses.hasPoolChildren()
+          && System.nanoTime() - lastWorkNanos < POOL_SHUTDOWN_NANOS) {
+        LockSupport.parkNanos(SCAN_INTERVAL_NANOS);
+        continue;
+      } else {
         break;
       }
       runningThreads.stream().filter(interruptedThreads::add).forEach(Thread::interrupt);
@@ -203,7 +217,8 @@ final class HandlerCall {
       if (mayHaveOtherHolder
           || nowNanos - signalNanos >= Math.min(MAX_TERMINATION_NANOS, killDelayNanos / 2)) {
         processes.forEach(ProcessHandle::destroyForcibly);
-      } else if (isFirstScan) {
+      } else if (!hasSentSigterm && !processes.isEmpty()) {
+        hasSentSigterm = true;
         processes.forEach(ProcessHandle::destroy);
       }
       // The process's end would free the key beside a subprocess that cannot be killed.
@@ -232,7 +247,21 @@ final class HandlerCall {
   }
 
   private void awaitUnattributedOrphans(@Nullable Renewer renewer) {
-    awaitUnattributed(renewer, subprocesses.listUnattributedOrphans(), Subprocesses::updateTree);
+    Set<ProcessHandle> orphans = subprocesses.listUnattributedOrphans();
+    Set<ProcessHandle> siblings = new HashSet<>(orphans);
+    siblings.removeIf(process -> !Subprocesses.mayBeSibling(process));
+    orphans.removeAll(siblings);
+    long beginNanos = System.nanoTime();
+    awaitUnattributed(renewer, orphans, Subprocesses::updateTree);
+    awaitUnattributed(
+        renewer,
+        siblings,
+        processes -> {
+          Subprocesses.updateTree(processes);
+          if (System.nanoTime() - beginNanos >= killDelayNanos) {
+            processes.clear();
+          }
+        });
   }
 
   /** Keeps the key for {@code work} that may be another handler's, and so must not be ended. */

@@ -42,6 +42,11 @@ final class HandlerThreads {
           "java.util.concurrent.CompletableFuture$AsyncRun",
           "java.util.concurrent.CompletableFuture$AsyncSupply");
 
+  private static final List<String> POOL_WORKERS =
+      List.of(
+          "java.util.concurrent.ThreadPoolExecutor$Worker",
+          "java.util.concurrent.ForkJoinWorkerThread");
+
   private final Group group;
   private final String handlerClassName;
   private volatile @Nullable Set<Thread> earlierThreads;
@@ -67,10 +72,23 @@ final class HandlerThreads {
     return listNewThreads().filter(this::isBusy).toList();
   }
 
+  /** Returns the threads of pools that have started during the call, busy or not. */
+  List<Thread> listPoolThreads() {
+    return hasForeignThreads
+        ? List.of()
+        : listNewThreads()
+            .filter(thread -> listStackClassNames(thread).stream().anyMatch(POOL_WORKERS::contains))
+            .toList();
+  }
+
   /** A thread that is starting, or is between two jobs of a pool, has only the JDK's frames. */
   private boolean isBusy(Thread thread) {
     boolean isRunnable = thread.getState() == Thread.State.RUNNABLE;
-    List<String> classNames = listStackClassNames(thread);
+    // The frames below a pool's own are those of its thread factory.
+    List<String> classNames =
+        listStackClassNames(thread).stream()
+            .takeWhile(name -> !POOL_WORKERS.contains(name))
+            .toList();
     return classNames.stream().anyMatch(this::isApplicationClass)
         || (isRunnable && classNames.stream().allMatch(HandlerThreads::isCoreClass));
   }
@@ -108,8 +126,12 @@ final class HandlerThreads {
 
   private boolean isEntryPointOwn(Thread thread) {
     for (int attempt = 0; attempt < MAX_ENTRY_POINT_READS; attempt++) {
+      List<String> classNames = listStackClassNames(thread);
+      if (classNames.stream().anyMatch(POOL_WORKERS::contains)) {
+        return false;
+      }
       Optional<String> entryClassName =
-          listStackClassNames(thread).stream()
+          classNames.stream()
               .filter(name -> !THREAD_WRAPPERS.contains(name))
               .reduce((callee, caller) -> caller);
       if (entryClassName.isPresent() || thread.getState() != Thread.State.RUNNABLE) {

@@ -58,6 +58,12 @@ final class Procfs {
         .orElse(0L);
   }
 
+  /** Returns the CPU time of a thread when it last left a processor, or -1. */
+  static long readCpuNanos(long threadId) {
+    String text = readText("/proc/self/task/" + threadId + "/schedstat");
+    return text.isEmpty() ? -1 : Long.parseLong(text.substring(0, text.indexOf(' ')));
+  }
+
   static Stream<Long> listThreadIds(long processId) {
     return Stream.ofNullable(new File("/proc/" + processId + "/task").list())
         .flatMap(Stream::of)

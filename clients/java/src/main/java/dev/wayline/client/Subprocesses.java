@@ -1,15 +1,20 @@
 package dev.wayline.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.wayline.client.Procfs.Status;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,6 +26,8 @@ import java.util.stream.Stream;
 final class Subprocesses {
   /** Both the uptime and a process's start time are rounded to 10 ms. */
   private static final int START_TIME_ERROR_MILLIS = 20;
+
+  private static final int MAX_KERNEL_NAME_BYTES = 15;
 
   /** What the calls on one thread share. It is created on that thread. */
   static final class ThreadState {
@@ -38,6 +45,9 @@ final class Subprocesses {
   /** The pipes of members. An orphan that has inherited one is a member too. */
   private final Set<String> pipes = new HashSet<>();
 
+  /** A pool may be shared, so a thread's children become members only once it has ended. */
+  private final Map<Thread, Set<ProcessHandle>> poolChildren = new HashMap<>();
+
   private boolean mayHaveOrphans;
 
   Subprocesses(ThreadState state) {
@@ -52,7 +62,12 @@ final class Subprocesses {
   Set<ProcessHandle> listRunning(Collection<Thread> threads) {
     List<Long> childIds = new ArrayList<>(Procfs.listThreadChildIds(state.threadId));
     childIds.removeAll(earlierChildIds);
-    threads.forEach(thread -> childIds.addAll(listChildIds(thread)));
+    listChildIds(threads).values().forEach(childIds::addAll);
+    for (Thread thread : List.copyOf(poolChildren.keySet())) {
+      if (!thread.isAlive()) {
+        members.addAll(poolChildren.remove(thread));
+      }
+    }
     mayHaveOrphans |= !childIds.isEmpty();
     childIds.forEach(id -> ProcessHandle.of(id).ifPresent(members::add));
     updateTree(members);
@@ -67,6 +82,26 @@ final class Subprocesses {
       Procfs.listPipes(Procfs.OWN_ID).forEach(pipes::remove);
     }
     return new LinkedHashSet<>(members);
+  }
+
+  void recordPoolChildren(Collection<Thread> poolThreads) {
+    for (Map.Entry<Thread, List<Long>> entry : listChildIds(poolThreads).entrySet()) {
+      entry.getValue().stream()
+          .flatMap(id -> ProcessHandle.of(id).stream())
+          .forEach(poolChildren.computeIfAbsent(entry.getKey(), key -> new LinkedHashSet<>())::add);
+    }
+  }
+
+  boolean hasPoolChildren() {
+    return poolChildren.values().stream().flatMap(Set::stream).anyMatch(Subprocesses::isRunning);
+  }
+
+  /** A container's supervisor adopts orphans, but also starts programs in groups of their own. */
+  static boolean mayBeSibling(ProcessHandle process) {
+    return Procfs.readStatus(process.pid())
+        .filter(status -> status.groupId() == status.id())
+        .filter(status -> status.parentId() == readParentId(Procfs.OWN_ID))
+        .isPresent();
   }
 
   /**
@@ -103,16 +138,48 @@ final class Subprocesses {
         && Procfs.readStatus(process.pid()).filter(status -> !status.isZombie()).isPresent();
   }
 
-  /** Java does not tell a thread's ID in the kernel, which knows only its name. */
-  private List<Long> listChildIds(Thread thread) {
-    List<Status> namesakes =
-        Procfs.listThreadIds(Procfs.OWN_ID)
-            .flatMap(id -> Procfs.readStatus(id).stream())
-            .filter(status -> status.name().equals(thread.getName()))
-            .toList();
-    return namesakes.size() == 1 && isStartedDuringCall(namesakes.get(0)) && thread.isAlive()
-        ? Procfs.listThreadChildIds(namesakes.get(0).id())
-        : List.of();
+  /**
+   * Java does not tell a thread's ID in the kernel. One that waits has the same CPU time in both,
+   * to the nanosecond. For another, the kernel knows only the start of its name.
+   */
+  private Map<Thread, List<Long>> listChildIds(Collection<Thread> threads) {
+    if (threads.isEmpty()) {
+      return Map.of();
+    }
+    List<Status> statuses =
+        Procfs.listThreadIds(Procfs.OWN_ID).flatMap(id -> Procfs.readStatus(id).stream()).toList();
+    Map<Thread, List<Long>> childIdsByThread = new HashMap<>();
+    for (Status status : statuses) {
+      List<Long> childIds =
+          isStartedDuringCall(status) ? Procfs.listThreadChildIds(status.id()) : List.of();
+      if (childIds.isEmpty()) {
+        continue;
+      }
+      long cpuNanos = Procfs.readCpuNanos(status.id());
+      boolean hasUniqueName =
+          statuses.stream().filter(other -> other.name().equals(status.name())).count() == 1;
+      for (Thread thread : threads) {
+        boolean isSame =
+            (cpuNanos > 0 && readCpuNanos(thread) == cpuNanos)
+                || (hasUniqueName && getKernelName(thread).equals(status.name()));
+        if (isSame && thread.isAlive()) {
+          childIdsByThread.put(thread, childIds);
+        }
+      }
+    }
+    return childIdsByThread;
+  }
+
+  private static String getKernelName(Thread thread) {
+    byte[] name = thread.getName().getBytes(UTF_8);
+    return new String(name, 0, Math.min(name.length, MAX_KERNEL_NAME_BYTES), ISO_8859_1);
+  }
+
+  private static long readCpuNanos(Thread thread) {
+    if (ModuleLayer.boot().findModule("java.management").isEmpty()) {
+      return -1;
+    }
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
   }
 
   /** Returns the new children of this JVM's first thread and ancestors, which adopt its orphans. */

@@ -15,16 +15,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Timer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
@@ -158,13 +162,63 @@ final class HandlerWorkTest extends ClientTestBase {
   }
 
   @Test
-  void jobOfANewPoolKeepsTheKeyAndIsNotInterrupted() throws Exception {
+  void subprocessOfAThreadWithALongAndSharedNameIsKilled() throws Exception {
+    String name = "warehouse-loader-with-a-long-name";
+    new Thread(new FutureTask<>(this::awaitTestEnd), name).start();
+    runAttempt(Ending.LOSS, () -> startBlockedJob(job -> new Thread(job, name).start()));
+
+    assertThat(wasRunningAtNack.get()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIMEOUT", "LOSS"})
+  void subprocessOfAnExecutorThatTheHandlerShutsDownIsKilled(Ending ending) throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    startWorker(
+        ending,
+        message -> {
+          ExecutorService executor = Executors.newSingleThreadExecutor();
+          try {
+            startBlockedJob(executor);
+            started.countDown();
+            testEnd.await();
+            return new Completion();
+          } finally {
+            executor.shutdownNow();
+          }
+        });
+    started.await();
+    isFenced = ending == Ending.LOSS;
+
+    assertThat(wasRunningAtNack).succeedsWithin(MINUTE).isEqualTo(false);
+  }
+
+  /** Returns once the job has started a subprocess, and waits. */
+  private Thread startBlockedJob(Executor executor) throws Exception {
+    CompletableFuture<Thread> thread = new CompletableFuture<>();
+    executor.execute(
+        new FutureTask<>(
+            () -> {
+              startScript("echo $$; exec sleep 80");
+              thread.complete(Thread.currentThread());
+              return awaitTestEnd();
+            }));
+    waitUntil(() -> thread.isDone() && thread.join().getState() == Thread.State.WAITING);
+    return thread.get();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobOfANewPoolKeepsTheKeyAndIsNotInterrupted(boolean hasWrapper) throws Exception {
+    ThreadFactory factory =
+        runnable ->
+            new Thread(hasWrapper ? () -> List.of(runnable).forEach(Runnable::run) : runnable);
     CompletableFuture<ExecutorService> pool = new CompletableFuture<>();
     CompletableFuture<Future<?>> job = new CompletableFuture<>();
     runAttempt(
         Ending.TIMEOUT,
         () -> {
-          pool.complete(Executors.newSingleThreadExecutor());
+          pool.complete(Executors.newSingleThreadExecutor(factory));
           return job.complete(pool.get().submit(this::awaitTestEnd));
         });
     try {
@@ -250,18 +304,7 @@ final class HandlerWorkTest extends ClientTestBase {
   @ValueSource(strings = {"sleep 80", "timeout 80 sleep 80"})
   void earlierOrphanKeepsTheKeyAndIsNotKilled(String command) throws Exception {
     // The test runner is a subreaper in this JVM's process group, unlike a shell or systemd.
-    Process jvm =
-        new ProcessBuilder(
-                "setsid",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx128m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                OrphaningWorker.class.getName(),
-                server.getEndpoint(),
-                command)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    Process jvm = startOrphaningWorker(List.of("setsid"), command);
     try {
       server.takeCall().sendResponse(createDelivery("key", 1, VISIBILITY_MILLIS));
       recordProcess(jvm);
@@ -273,6 +316,41 @@ final class HandlerWorkTest extends ClientTestBase {
     } finally {
       jvm.destroyForcibly();
     }
+  }
+
+  @Test
+  void programThatTheContainersSupervisorStartsDoesNotKeepTheKey() throws Exception {
+    List<String> launcher =
+        new ArrayList<>(List.of("unshare", "--pid", "--kill-child", "--mount-proc", "setsid"));
+    Process probe = new ProcessBuilder("sh", "-c", String.join(" ", launcher) + " true").start();
+    Assumptions.assumeTrue(probe.waitFor() == 0, "this user may not create a PID namespace");
+    // With job control, each program gets a process group.
+    launcher.addAll(List.of("bash", "-c", "set -m; \"$@\" & read; sleep 600 & wait", "bash"));
+    Process supervisor = startOrphaningWorker(launcher, "true");
+    try {
+      server.takeCall().sendResponse(createDelivery("key", 1, VISIBILITY_MILLIS));
+      assertThat(supervisor.inputReader().readLine()).isNotEmpty();
+      supervisor.getOutputStream().close();
+
+      assertThat(wasRunningAtNack).succeedsWithin(MINUTE);
+    } finally {
+      supervisor.destroyForcibly();
+    }
+  }
+
+  private Process startOrphaningWorker(List<String> launcher, String command) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(launcher));
+    Collections.addAll(
+        builder.command(),
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Xmx128m",
+        "-XX:-UsePerfData",
+        "-cp",
+        System.getProperty("java.class.path"),
+        OrphaningWorker.class.getName(),
+        server.getEndpoint(),
+        command);
+    return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
   }
 
   static final class OrphaningWorker {
@@ -290,6 +368,7 @@ final class HandlerWorkTest extends ClientTestBase {
       Worker.newBuilder(new WaylineClient(arguments[0]).getQueue("queue"), handler)
           .setVisibility(Duration.ofMillis(VISIBILITY_MILLIS))
           .setTaskTimeout(Duration.ofSeconds(2))
+          .setKillDelay(Duration.ofSeconds(10))
           .start();
     }
   }

@@ -196,6 +196,25 @@ class CliJobsTest extends CliFixture {
   }
 
   @Test
+  void filesOfACommandAreUnderTmpdir() throws Exception {
+    shell.runScript(
+        """
+        mkdir 'a volume'
+        TMPDIR="$PWD/a volume" wayline lease run tmpdir -- printenv WAYLINE_STATE_FILE | grep -F "$PWD/a volume/"
+        """);
+  }
+
+  @Test
+  void messageWithoutAKeyDoesNotInheritTheOuterKey() throws Exception {
+    shell.runScript(
+        """
+        wayline queue enqueue keyless-inner body
+        wayline lease run keyless-outer -- wayline work keyless-inner --max-messages 1 -- \\
+          sh -c 'test -z "$WAYLINE_KEY$WAYLINE_FENCING_TOKEN$WAYLINE_STATE_FILE"'
+        """);
+  }
+
+  @Test
   void nestedCommandRunsPastTheTtlOfTheOuterLease() throws Exception {
     shell.runScript(
         "wayline lease run renewed/outer --ttl 5s -- wayline lease run renewed/inner -- sleep 7");

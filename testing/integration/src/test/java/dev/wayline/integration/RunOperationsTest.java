@@ -97,8 +97,9 @@ class RunOperationsTest extends CliFixture {
         wayline work aborted --max-messages 1 --visibility 9s --grace-period 1m -- sh -c '
           trap "touch terminated; exit 0" TERM
           wayline group cancel aborted
-          sleep 600 & wait'
+          sleep 600 & wait' 2>errors
         test -e terminated
+        grep 'its group was cancelled' errors
         wayline group get aborted --json | jq -e '.removed_count == "1" and .done_count == "0"'
         """);
   }
