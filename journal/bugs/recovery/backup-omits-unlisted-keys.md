@@ -16,4 +16,4 @@ each prefix, and waits until it is listed. That covers any lag. A listing that s
 A second attempt found no other source for such a key's name. Release 0.2.0 wrote it to no other object, its root's name is a 128-bit digest that cannot be enumerated, and no count of keys was kept. So every request that
 a backup can make gets the same answer as from a bucket that never had the key. Further listings help only where the omission ends, which the wait already covers. Acquiring the key once adds it to the index.
 
-`BackupSourceTest` shows the three cases.
+`BackupSourceTest` shows the three cases. The backup now also [waits for the scan](backup-before-key-scan.md).

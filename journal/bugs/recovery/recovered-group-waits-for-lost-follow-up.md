@@ -8,7 +8,7 @@ A model, testing the operator's tools, lost the root of a pipeline's second queu
 Also, nothing started a round after the recovery, so the group root kept the lost member's stored count until a client read the group.
 
 **Fix.** A recovered group runs a round when it is loaded. If it then waits only for messages in transit, its rounds ask each member whether its outbox has relayed all that it held at the count record's revision.
-If all say so, and one further round finds the same counts, the missing messages are lost. The group ends, and counts them as removed. A member on 0.5.0 never says so, so no feature level is needed.
+If all say so, and one further round finds the same counts, the missing messages are lost. The group ends, and counts them as removed. A follow-up whose object is lost or damaged counts as lost too, with those that wait behind it. A member on 0.5.0 never says so, so no feature level is needed.
 
 | Other option | Why not |
 |---|---|
@@ -20,4 +20,4 @@ My first test expected a loss too early. The source drops a relayed row only in 
 
 **Cost.** One more round for each recovered group, and one every 2 s while its follow-ups are in transit.
 
-**Test.** `RecoveredPipelineTest.groupFailsAfterTheLossOfAFollowUp`. `recoveredGroupWaitsForAFollowUpInTransit` guards the other side.
+**Test.** `RecoveredPipelineTest.groupFailsAfterTheLossOfAFollowUp` and `groupFailsAfterTheLossOfAFollowUpsObject`. `recoveredGroupWaitsForAFollowUpInTransit` guards the other side.

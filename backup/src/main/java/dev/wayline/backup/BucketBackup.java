@@ -86,7 +86,7 @@ public final class BucketBackup {
     }
     BackupManifest claim = claimTarget(format);
     ServerDetector servers = new ServerDetector(source);
-    partNameSeed = claim.getBackupId() + " " + servers.getFingerprint();
+    partNameSeed = claim.getBackupId() + " " + servers.getFingerprint() + " " + readPrefixIds();
     Thread.sleep(detectionTime);
     servers.checkNoServer();
 
@@ -135,6 +135,30 @@ public final class BucketBackup {
           }
           // Release 0.3.0 stored no ID before the backup was complete.
           return stored == null || stored.getBackupId() == 0 ? claim : stored;
+        });
+  }
+
+  /**
+   * Returns a random ID for each prefix of the destination, which is stored under that prefix. A
+   * part's objects are under all of them, so the part is not done if one is on another endpoint
+   * now.
+   */
+  private List<Long> readPrefixIds() {
+    return Parallel.mapAll(
+        Transfer.listPrefixes("prefix-id"),
+        CONCURRENCY,
+        name -> {
+          BackupManifest id =
+              BackupManifest.newBuilder().setBackupId(new SecureRandom().nextLong()).build();
+          Found stored = transfer.target.findObject(name);
+          ByteString body =
+              stored != null
+                  ? stored.body()
+                  : transfer.target.createObject(
+                      name, Envelope.encodeObject(Envelope.Kind.BACKUP, id));
+          return BlockingStore.decodeObject(
+                  name, body, Envelope.Kind.BACKUP, BackupManifest.parser())
+              .getBackupId();
         });
   }
 
@@ -204,6 +228,7 @@ public final class BucketBackup {
   private List<SavedPart> saveKeyRoots(Format format) {
     List<String> allPrefixes = Transfer.listPrefixes("key/");
     if (!format.getHasCompleteKeyIndex()) {
+      checkOldKeysIndexed(format);
       Parallel.runAll(allPrefixes, CONCURRENCY, this::awaitCurrentListing);
     }
     List<SavedPart> parts = new ArrayList<>();
@@ -216,6 +241,18 @@ public final class BucketBackup {
           .forEach(parts::addAll);
     }
     return parts;
+  }
+
+  /**
+   * Until the servers' scan has ended, one wrong listing would omit a key without any error. The
+   * scan after a recovery does not count: it only checks an index that has every key already,
+   * unless the store has lost it.
+   */
+  private void checkOldKeysIndexed(Format format) {
+    if (format.getRecoveryGeneration() == 0 && !keys.isScanComplete()) {
+      throw new BackupException(
+          "The bucket's index lacks its keys from before release 0.3.0, so a backup could omit some. Run a server until `wayline key list` is complete, stop it, and repeat this command");
+    }
   }
 
   /** Nothing but a listing may know a key that was last used before feature level 2. */

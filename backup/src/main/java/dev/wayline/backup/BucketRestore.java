@@ -111,7 +111,10 @@ public final class BucketRestore {
     // Last, so that a restore that has finished meanwhile has a lower one.
     int generation =
         Generations.checkRange(
-            Math.max(lowestGeneration, Generations.confirmAlarm(transfer.target)));
+            Ints.max(
+                lowestGeneration,
+                Generations.confirmAlarm(transfer.target),
+                NumberFloors.computeMinGeneration(wallClock.millis())));
     if (recordsRestore) {
       generation = Generations.allocateGeneration(transfer.source, generation);
     }

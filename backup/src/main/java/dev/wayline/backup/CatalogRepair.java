@@ -1,5 +1,6 @@
 package dev.wayline.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
@@ -18,13 +19,16 @@ import dev.wayline.core.table.RootCodec;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.StoredRows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Makes the catalog cover every partition that can have messages, after only some roots went back.
@@ -40,6 +44,7 @@ final class CatalogRepair {
   private final Map<String, QueueEntry> newestEntriesByQueue = new ConcurrentHashMap<>();
   private final Map<String, QueueEntry> oldestOpenEntriesByQueue = new ConcurrentHashMap<>();
   private final Map<String, Integer> openIndexLimitsByQueue = new ConcurrentHashMap<>();
+  private final Map<String, String> pauseReasonsByQueue = new TreeMap<>();
 
   CatalogRepair(ClosedBucket bucket) {
     this.store = bucket.store();
@@ -89,6 +94,11 @@ final class CatalogRepair {
     }
   }
 
+  /** Returns the queues that {@link #repairCatalog} has paused. */
+  Map<String, String> getPauseReasonsByQueue() {
+    return Collections.unmodifiableMap(pauseReasonsByQueue);
+  }
+
   private ByteString buildCatalog(ByteString body) {
     StoredRoot catalog =
         StoredRoot.decodeRoot(
@@ -109,9 +119,14 @@ final class CatalogRepair {
             });
     // An entry that is not yet announced to its partitions also has a resident row.
     Set<String> pendingNames = new HashSet<>();
+    Set<String> limitNames = new HashSet<>();
     catalog
         .scanRows(version.getResident())
-        .forEachRemaining(row -> pendingNames.add(row.getEntry().getQueue().getName()));
+        .forEachRemaining(
+            row -> {
+              pendingNames.add(row.getEntry().getQueue().getName());
+              limitNames.add(row.getEntry().getLimit().getLimit().getLimit());
+            });
     List<Row> pendingRows = new ArrayList<>();
     List<Row> removedRows = new ArrayList<>();
     List<Row> addedRows = new ArrayList<>();
@@ -119,7 +134,8 @@ final class CatalogRepair {
         (name, newest) -> {
           QueueEntry stored =
               requireNonNullElse(storedEntries.get(name), QueueEntry.getDefaultInstance());
-          QueueEntry repaired = coverOpenPartitions(selectNewer(stored, newest));
+          QueueEntry repaired =
+              removeLostLimits(coverOpenPartitions(selectNewer(stored, newest)), limitNames);
           if (!repaired.equals(stored)) {
             removedRows.addAll(CatalogMachine.listRows(format, stored));
             addedRows.addAll(CatalogMachine.listRows(format, repaired));
@@ -148,6 +164,31 @@ final class CatalogRepair {
             .setPartitionIndexLimit(partitionIndexLimit)
             .setVersion(queue.getVersion() + 1)
             .build();
+  }
+
+  /**
+   * A limit that does not exist grants nothing. Its value is unknown, and delivering without it
+   * could overload what it protects, so the queue is paused with a reason that says what to do.
+   */
+  private QueueEntry removeLostLimits(QueueEntry queue, Set<String> limitNames) {
+    Map<Boolean, List<String>> namesByPresence =
+        queue.getSettings().getLimits().getNamesList().stream()
+            .collect(Collectors.partitioningBy(limitNames::contains));
+    List<String> lostNames = requireNonNull(namesByPresence.get(false));
+    if (lostNames.isEmpty()) {
+      return queue;
+    }
+    String reason =
+        "The store lost its limits %s. Put them, add them to the queue, and resume it"
+            .formatted(lostNames);
+    pauseReasonsByQueue.put(queue.getName(), reason);
+    QueueEntry.Builder paused = queue.toBuilder().setVersion(queue.getVersion() + 1);
+    List<String> keptNames = requireNonNull(namesByPresence.get(true));
+    paused.getSettingsBuilder().clearLimits();
+    if (!keptNames.isEmpty()) {
+      paused.getSettingsBuilder().getLimitsBuilder().addAllNames(keptNames);
+    }
+    return paused.setPauseReason(reason).build();
   }
 
   /** Returns whether an open partition lacks the deletion or the settings of {@code queue}. */

@@ -40,6 +40,14 @@ final class IndexedKeys {
     }
   }
 
+  /** Returns whether the servers have ended their scan for the keys that the index lacked. */
+  boolean isScanComplete() {
+    return !indexRoots.isEmpty()
+        && indexRoots.stream()
+            .map(root -> root.findResident(RowKind.KEY_SCAN.toKey()))
+            .allMatch(scan -> scan != null && scan.getKeyScan().getIsComplete());
+  }
+
   /** Returns how many prefixes one call of {@link #scanRoots} may have. */
   int computeMaxPrefixCount() {
     long rowCount =

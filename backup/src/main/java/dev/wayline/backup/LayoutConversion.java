@@ -397,13 +397,26 @@ final class LayoutConversion {
     }
     Entry entry = row.getEntry();
     if (entry.hasPartition()) {
-      entry = entry.toBuilder().setPartition(replaceQueue(entry.getPartition(), queue)).build();
+      PartitionState state = convertPurge(replaceQueue(entry.getPartition(), queue), root);
+      entry = entry.toBuilder().setPartition(state).build();
     } else if (entry.getMessage().getStatus() == QueuedMessage.Status.IN_FLIGHT
         && entry.getDeadlineMs() == 0) {
       // A task in its key's root has no deadline. In another root, it needs one to ask the key.
       entry = entry.toBuilder().setDeadlineMs(1).build();
     }
     addRow(routes.target().getRoot(index), new Row(row.getKey(), entry), isResident, root);
+  }
+
+  private static PartitionState convertPurge(PartitionState state, StoredRoot origin) {
+    if (!state.hasOpenPurge()) {
+      return state;
+    }
+    PartitionState.Builder converted = state.toBuilder();
+    converted
+        .getOpenPurgeBuilder()
+        .setEndClockMs(
+            NewRoot.convertDeadline(state.getOpenPurge().getEndClockMs(), origin.version()));
+    return converted.build();
   }
 
   /** {@code queue} can have a setting that only the catalog had stored when the servers stopped. */

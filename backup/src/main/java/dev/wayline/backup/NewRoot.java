@@ -47,16 +47,20 @@ final class NewRoot {
     Entry.Builder entry = row.getEntry().toBuilder();
 
     if (entry.getDeadlineMs() != 0) {
-      // This root's logical clock starts at 0.
-      entry.setDeadlineMs(Math.max(1, entry.getDeadlineMs() - origin.getClockMs()));
+      entry.setDeadlineMs(convertDeadline(entry.getDeadlineMs(), origin));
     }
     if (entry.getExpiryMs() != 0) {
-      entry.setExpiryMs(Math.max(1, entry.getExpiryMs() - origin.getClockMs()));
+      entry.setExpiryMs(convertDeadline(entry.getExpiryMs(), origin));
       retainedRowCount++;
       expirySumMillis += entry.getExpiryMs();
     }
     table.addRow(new Row(row.getKey(), entry.build()), isResident);
     table.flushRows(bufferBytes);
+  }
+
+  /** A new root's logical clock starts at 0. */
+  static long convertDeadline(long clockMillis, RootVersion origin) {
+    return Math.max(1, clockMillis - origin.getClockMs());
   }
 
   synchronized void writeRoot(RequestHorizon horizon) {

@@ -14,6 +14,7 @@ import dev.wayline.core.table.RootCodec;
 import dev.wayline.transport.FutureStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -92,6 +93,11 @@ public final class ReferenceCheck {
   /** Returns a generation above that of every number in the checked roots. */
   public int getMinGeneration() {
     return usedGenerations.getMaxGeneration() + 1;
+  }
+
+  /** Returns the queues that were paused, because the catalog has lost their limits. */
+  public Map<String, String> getPauseReasonsByQueue() {
+    return catalogRepair.getPauseReasonsByQueue();
   }
 
   /** Returns the objects that were not checked, because their requests kept failing. */

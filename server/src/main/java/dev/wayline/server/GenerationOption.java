@@ -13,7 +13,7 @@ final class GenerationOption {
       names = "--min-generation",
       paramLabel = "N",
       description =
-          "For a copy that predates an earlier recovery or restore: a number above the generation that it printed.")
+          "For a copy that predates a recent recovery or restore: a number above the generation that it printed.")
   private @Nullable Integer minGeneration;
 
   /** Returns 0 if the flag is absent. */

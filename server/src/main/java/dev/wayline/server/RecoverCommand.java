@@ -98,6 +98,11 @@ public final class RecoverCommand extends BucketCommand {
         errorOutput.println(
             "wayline: " + name + " may have lost its last commits with an entry of its commit log");
       }
+      check
+          .getPauseReasonsByQueue()
+          .forEach(
+              (queue, reason) ->
+                  errorOutput.println("wayline: the queue \"" + queue + "\" is paused. " + reason));
       KeyIndexReset.resetIndex(
           futureStore,
           closedFormat,

@@ -1,6 +1,7 @@
 package dev.wayline.core.node;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.wayline.core.async.Backoff;
 import dev.wayline.core.clock.ClockChecks;
 import dev.wayline.core.metrics.Counters;
@@ -93,7 +94,11 @@ public final class BucketRecovery {
 
   /** Reports the generation that may serve, once the servers are fenced. */
   private void raiseAlarm(Format format, int minGeneration, IntConsumer onFenced) {
-    int nextGeneration = Math.max(minGeneration, format.getGeneration() + 1);
+    int nextGeneration =
+        Ints.max(
+            minGeneration,
+            format.getGeneration() + 1,
+            NumberFloors.computeMinGeneration(readWallMillis()));
     if (nextGeneration > MAX_GENERATION) {
       onRefused.accept("The bucket has used all of its " + MAX_GENERATION + " generations");
       return;
@@ -109,6 +114,10 @@ public final class BucketRecovery {
         });
   }
 
+  private long readWallMillis() {
+    return ClockChecks.selectEarlierMillis(loop.getWallMillis(), store.getWallMillis());
+  }
+
   private void raiseGeneration(Format format, int generation, Consumer<Format> onRecovered) {
     // The servers are fenced, so an old bucket needs no other migration. Only level 4 can store
     // the generation by which the groups that had not ended fail.
@@ -122,9 +131,7 @@ public final class BucketRecovery {
             .addEarlierBucketIds(format.getBucketId())
             .addAllEarlierBucketIds(
                 Iterables.limit(format.getEarlierBucketIdsList(), MAX_EARLIER_ID_COUNT - 1));
-    recovered.setNumberOffset(
-        NumberFloors.computeOffset(
-            ClockChecks.selectEarlierMillis(loop.getWallMillis(), store.getWallMillis())));
+    recovered.setNumberOffset(NumberFloors.computeOffset(readWallMillis()));
     bucket.replaceFormat(
         recovered.build(),
         stored -> {

@@ -19,6 +19,14 @@ public final class NumberFloors {
   /** In 2065. No clock can take the last 2^37 numbers of a generation. */
   private static final long MAX_OFFSET = 7L << 37;
 
+  /** 1 January 2027. */
+  private static final long GENERATION_ORIGIN_WALL_MILLIS = 1_798_761_600_000L;
+
+  private static final long GENERATION_MILLIS = 86_400_000;
+
+  /** In 2046. No clock can take the last 1,024 generations. */
+  private static final int MAX_TIME_GENERATION = 7167;
+
   private NumberFloors() {}
 
   /** Returns a number above all that were issued before the last recovery or restore. */
@@ -37,6 +45,17 @@ public final class NumberFloors {
     long elapsedMillis = Math.max(wallMillis, ORIGIN_WALL_MILLIS) - ORIGIN_WALL_MILLIS;
     long offset = elapsedMillis - Math.max(0, elapsedMillis - HALF_RATE_OFFSET) / 2;
     return offset <= MAX_OFFSET ? offset : 0;
+  }
+
+  /**
+   * Returns the lowest generation of a restore or a recovery at {@code wallMillis}, or 0 if that
+   * time is invalid. It orders the copies of a bucket that know nothing of each other.
+   */
+  public static int computeMinGeneration(long wallMillis) {
+    long dayCount =
+        (Math.max(wallMillis, GENERATION_ORIGIN_WALL_MILLIS) - GENERATION_ORIGIN_WALL_MILLIS)
+            / GENERATION_MILLIS;
+    return dayCount <= MAX_TIME_GENERATION ? (int) dayCount : 0;
   }
 
   public static long getGenerationStart(int generation) {

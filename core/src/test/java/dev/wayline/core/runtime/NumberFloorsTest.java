@@ -31,6 +31,7 @@ final class NumberFloorsTest {
     Format format = Format.newBuilder().setGeneration(3).setNumberOffset(7).build();
 
     assertThat(NumberFloors.computeTimeFloor(format, wallMillis)).isEqualTo((3L << 40) + 7);
+    assertThat(NumberFloors.computeMinGeneration(wallMillis)).isZero();
   }
 
   @Test

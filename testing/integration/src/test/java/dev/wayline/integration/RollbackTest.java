@@ -68,7 +68,8 @@ final class RollbackTest {
         .isThrownBy(cluster::startServers)
         .withMessageContaining("wayline recover");
     shell.assertFailure("wayline recover", 2, "--workers-stopped");
-    assertThat(shell.runScript("wayline recover --workers-stopped")).endsWith("generation 1");
+    assertThat(shell.runScript("wayline recover --workers-stopped"))
+        .containsPattern("is recovered: generation [1-9]");
     cluster.startServers();
     assertThat(acquireToken()).isGreaterThan(lostToken);
   }
@@ -106,7 +107,7 @@ final class RollbackTest {
     assertAlarm();
     assertThat(directory.resolve(PREFIX_DIRECTORY + "/format")).doesNotExist();
     assertThat(shell.runScript("wayline init --allow-unsynced-store && wayline recover --wait 1s"))
-        .endsWith("generation 1");
+        .containsPattern("is recovered: generation [1-9]");
     waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
   }
 
@@ -124,8 +125,8 @@ final class RollbackTest {
 
   @Test
   void recoveryStopsAServerThatStillRuns() throws Exception {
-    assertThat(shell.runScript("wayline recover --workers-stopped --min-generation 7"))
-        .endsWith("generation 7");
+    assertThat(shell.runScript("wayline recover --workers-stopped --min-generation 8000"))
+        .endsWith("generation 8000");
 
     try {
       assertThat(sendAcquire("key").statusCode()).isGreaterThanOrEqualTo(500);

@@ -66,8 +66,11 @@ final class BackupSourceTest {
   }
 
   @Test
-  void backupOfABucketWithoutAnIndexWaitsForItsListings() {
-    StoppedBucket stopped = new OldBucket("keys-level1", Layout.OBJECTS);
+  void backupOfABucketThatHasLostItsIndexWaitsForItsListings() {
+    ScriptedCluster scripted = new OldBucket("keys-level1", Layout.OBJECTS).openBucket();
+    StoppedBucket damaged = StoppedBucket.stopServers(scripted);
+    damaged.bucket.objects.keySet().removeIf(name -> name.contains("/index/"));
+    StoppedBucket stopped = new OperatorScript(scripted).recoverBucket(damaged);
     // Each listing lags until it has once omitted a name.
     AtomicBoolean isCurrent = new AtomicBoolean();
     stopped.bucket.listingFilter = name -> !name.contains("/key/") || isCurrent.getAndSet(true);
@@ -76,9 +79,34 @@ final class BackupSourceTest {
   }
 
   @Test
-  void backupOfABucketWithoutAnIndexHasAKeyThatCurrentListingsOmit() {
-    StoppedBucket stopped = new OldBucket("keys-level1", Layout.OBJECTS);
-    String name = ObjectNames.getRootName(RootId.forKey(stopped.getFormat(), "held/0000"));
+  void backupWaitsForTheScanForOldKeys() {
+    OldBucket old = new OldBucket("keys-level1", Layout.OBJECTS);
+    String name = ObjectNames.getRootName(RootId.forKey(old.getFormat(), "held/0000"));
+    ScriptedCluster scripted = old.openBucket();
+    StoppedBucket scanning = StoppedBucket.stopServers(scripted);
+    scripted.cluster.startAllServers();
+    scripted.scheduler.runForMillis(200_000);
+    StoppedBucket scanned = StoppedBucket.stopServers(scripted);
+    scanned.bucket.listingFilter = listed -> !listed.equals(name);
+
+    assertThatThrownBy(old::backUp).hasMessageContaining("Run a server");
+    assertThatThrownBy(scanning::backUp).hasMessageContaining("Run a server");
+    scanned.backUp();
+    scanned.restore(0);
+
+    assertThat(scanned.restored.objects).containsKey(name);
+  }
+
+  @Test
+  void backupHasAnOldKeyThatEveryListingOmits() {
+    OldBucket old = new OldBucket("keys-level1", Layout.OBJECTS);
+    String name = ObjectNames.getRootName(RootId.forKey(old.getFormat(), "held/0000"));
+    // The scan learns nothing of a key that its listing omits, as if the key were absent.
+    ByteString root = old.bucket.objects.remove(name);
+    ScriptedCluster scripted = old.openBucket();
+    scripted.scheduler.runForMillis(200_000);
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    stopped.bucket.objects.put(name, root);
     stopped.bucket.listingFilter = listed -> !listed.equals(name);
 
     stopped.backUp();
@@ -133,6 +161,32 @@ final class BackupSourceTest {
     Response lease =
         scripted.clients.createCall(GetLeaseRequest.newBuilder().setKey("key")).awaitSuccess();
     assertThat(lease.getGetLease().getHeld()).isFalse();
+  }
+
+  /** With another list of endpoints, some prefixes are on a store that the first attempt lacked. */
+  @Test
+  void backupThatIsResumedOnOtherEndpointsIsComplete() {
+    ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
+    ScriptedKeys keys = new ScriptedKeys(scripted);
+    IntStream.range(0, 20).forEach(index -> keys.writeState("key" + index, 100_000));
+    StoppedBucket stopped = StoppedBucket.stopServers(scripted);
+    stopped.backup.writeFilter =
+        name -> !name.equals(ObjectNames.FORMAT) || stopped.backup.objects.size() <= 1;
+    assertThatThrownBy(stopped::backUp).hasMessageContaining("interrupted");
+    stopped.backup.writeFilter = _ -> true;
+    int keptIndex = ObjectNames.getEndpointIndex(ObjectNames.FORMAT.charAt(0), 2);
+    stopped
+        .backup
+        .objects
+        .keySet()
+        .removeIf(name -> ObjectNames.getEndpointIndex(name.charAt(0), 2) != keptIndex);
+    stopped.backup.staleObjects.putAll(stopped.backup.objects);
+
+    stopped.backUp();
+
+    assertThat(stopped.backup.objects.keySet())
+        .containsAll(
+            Maps.filterKeys(stopped.bucket.objects, name -> name.contains("/data/key")).keySet());
   }
 
   @ParameterizedTest

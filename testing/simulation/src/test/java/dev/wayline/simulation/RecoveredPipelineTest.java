@@ -5,6 +5,7 @@ import static dev.wayline.simulation.OperatorScript.REPORTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -12,8 +13,10 @@ import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.NackRequest;
 import dev.wayline.api.v1.NewMessage;
+import dev.wayline.api.v1.PutLimitRequest;
 import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
+import dev.wayline.api.v1.ResumeQueueRequest;
 import dev.wayline.core.catalog.CatalogMachine;
 import dev.wayline.core.objectstore.CorruptObjectException;
 import dev.wayline.core.objectstore.Envelope;
@@ -85,6 +88,31 @@ final class RecoveredPipelineTest {
     assertThat(operator.drainQueue(ALERTS)).containsExactly(GROUP);
   }
 
+  @Test
+  void groupFailsAfterTheLossOfAFollowUpsObject() {
+    OperatorScript operator = startGroup(Layout.OBJECTS);
+    assertThat(operator.drainQueue(LOAD)).isEmpty();
+    String destination = operator.getPartitionName(LOAD, 0);
+    operator.script.cluster.setStoreRequestFilter(
+        (_, request) -> !request.names().contains(destination));
+    int bodyBytes = 200_000;
+    operator.sendCall(
+        CompleteRequest.newBuilder()
+            .setQueue(EXTRACT)
+            .setReceipt(operator.dequeueMessages(EXTRACT, 1).getFirst().getReceipt())
+            .addFollowUps(OperatorScript.createFollowUp(LOAD, "x".repeat(bodyBytes))));
+    operator.script.scheduler.runForMillis(3_000);
+    // A conversion stores the payload apart from the rows, whose loss makes a root unusable.
+    StoppedBucket stopped = operator.moveBucket(operator.stopServers(), 8);
+    operator.script.cluster.setStoreRequestFilter((_, _) -> true);
+    assertThat(stopped.bucket.objects.values().removeIf(body -> body.size() >= bodyBytes)).isTrue();
+    FaultInjector.expectCorruptionReports(operator.script.scheduler);
+
+    operator.startServers(operator.recoverBucket(stopped));
+
+    assertThat(operator.getStatus(GROUP).getState()).isEqualTo("failed");
+  }
+
   /** Its alert would otherwise run beside that follow-up. */
   @Test
   void recoveredGroupWaitsForAFollowUpInTransit() {
@@ -154,6 +182,26 @@ final class RecoveredPipelineTest {
     var get = GetQueueRequest.newBuilder().setQueue(ALERTS);
     assertThat(operator.sendCall(get).getGetQueue().getPartitionCount()).isOne();
     assertThat(operator.drainQueue(ALERTS)).containsExactly(GROUP);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void queueWhoseLimitIsLostIsPausedUntilItsResumption(Layout layout) {
+    OperatorScript operator = startGroup(layout);
+    operator.sendCall(PutLimitRequest.newBuilder().setLimit("database").setMaxConcurrent(1));
+    var configure = ConfigureQueueRequest.newBuilder().setQueue(EXTRACT);
+    configure.getSettingsBuilder().getLimitsBuilder().addNames("database");
+    operator.sendCall(configure);
+    StoppedBucket stopped = operator.stopServers();
+    stopped.bucket.objects.remove(CATALOG_NAME);
+
+    operator.startServers(operator.recoverBucket(stopped));
+
+    assertThat(operator.drainQueue(EXTRACT)).isEmpty();
+    var get = GetQueueRequest.newBuilder().setQueue(EXTRACT);
+    assertThat(operator.sendCall(get).getGetQueue().getPauseReason()).contains("database");
+    operator.sendCall(ResumeQueueRequest.newBuilder().setQueue(EXTRACT));
+    assertThat(operator.drainQueue(EXTRACT)).containsExactly("key");
   }
 
   @ParameterizedTest

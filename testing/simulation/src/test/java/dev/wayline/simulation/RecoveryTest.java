@@ -46,7 +46,10 @@ final class RecoveryTest {
     long token = acquireAfterRecovery(run);
 
     long wallMillis = Cluster.PRESENT_WALL_MILLIS + simulation.scheduler.getMillis();
-    assertThat(token - (1L << 40)).isBetween(1L, NumberFloors.computeOffset(wallMillis) + 1_000);
+    long generationStart =
+        NumberFloors.getGenerationStart(NumberFloors.computeMinGeneration(wallMillis));
+    assertThat(token - generationStart)
+        .isBetween(1L, NumberFloors.computeOffset(wallMillis) + 1_000);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
 import dev.wayline.core.proto.Alarm;
 import dev.wayline.core.proto.BackupManifest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A restore's generation is above every one of which the stores have a record. */
 final class RestoreGenerationTest {
   private static final ByteString ALARM =
-      Envelope.encodeObject(Envelope.Kind.ALARM, Alarm.newBuilder().setMinGeneration(7).build());
+      Envelope.encodeObject(Envelope.Kind.ALARM, Alarm.newBuilder().setMinGeneration(700).build());
 
   private final ScriptedCluster scripted = new ScriptedCluster(Layout.OBJECTS);
   private final StoppedBucket stopped = StoppedBucket.stopServers(scripted);
@@ -44,7 +45,7 @@ final class RestoreGenerationTest {
 
     assertThatThrownBy(() -> stopped.restore(0)).hasMessageContaining("--min-generation");
     assertThat(stopped.restored.objects).isEmpty();
-    assertThat(restoreAgain(3)).isEqualTo(3);
+    assertThat(restoreAgain(300)).isEqualTo(300);
   }
 
   @Test
@@ -54,7 +55,7 @@ final class RestoreGenerationTest {
     stopped.backup.objects.put("next-generation", ByteString.copyFromUtf8("damaged"));
     stopped.backup.staleObjects.putAll(stopped.backup.objects);
 
-    assertThat(restoreAgain(3)).isEqualTo(3);
+    assertThat(restoreAgain(300)).isEqualTo(300);
     assertThatThrownBy(() -> restoreAgain(0)).hasMessageContaining("--min-generation");
   }
 
@@ -77,7 +78,7 @@ final class RestoreGenerationTest {
     recovered.backup.objects.putAll(stopped.backup.objects);
     recovered.backUp();
 
-    assertThat(recovered.restore(0).getGeneration()).isGreaterThan(7);
+    assertThat(recovered.restore(0).getGeneration()).isGreaterThan(700);
   }
 
   @Test
@@ -93,7 +94,7 @@ final class RestoreGenerationTest {
     stopped.backUp();
     stopped.restored.objects.put(ObjectNames.ALARM, ALARM);
 
-    assertThat(stopped.restore(0).getGeneration()).isGreaterThanOrEqualTo(7);
+    assertThat(stopped.restore(0).getGeneration()).isGreaterThanOrEqualTo(700);
   }
 
   @Test
@@ -133,6 +134,28 @@ final class RestoreGenerationTest {
     long second = acquireAfterRestore(createOtherBackup());
 
     KnownIssue.expectFailure(() -> assertThat(second).isGreaterThan(first));
+  }
+
+  @Test
+  void restoreOfAnotherBackupOnALaterDayHasAHigherGeneration() {
+    stopped.backUp();
+    restoreAgain(0);
+    int first = restoreAgain(0);
+    StoppedBucket other = createOtherBackup();
+    other.wallTime = stopped.wallTime.plus(Duration.ofDays(2));
+
+    assertThat(other.restore(0).getGeneration()).isGreaterThan(first);
+  }
+
+  @Test
+  void recoveryOfAnOlderCopyOnALaterDayHasAHigherGeneration() {
+    ScriptedCluster present = new ScriptedCluster(Layout.OBJECTS, Cluster::usePresentTime);
+    OperatorScript operator = new OperatorScript(present);
+    StoppedBucket copy = operator.stopServers();
+    copy.wallTime = copy.wallTime.minus(Duration.ofDays(1));
+    int first = operator.moveBucket(copy, 0).getFormat().getGeneration();
+
+    assertThat(operator.recoverBucket(copy).getFormat().getGeneration()).isGreaterThan(first);
   }
 
   /** 20,000 messages are enqueued in the 10 s between the two restores. */

@@ -85,15 +85,15 @@ public final class Outbox {
   }
 
   /**
-   * Returns a check of whether the present follow-ups and moves of {@code source} have arrived.
-   * Later ones do not count, since a busy queue always has some in transit.
+   * Returns a check of whether the present follow-ups and moves of {@code source} have arrived, or
+   * are damaged. Later ones do not count, since a busy queue always has some in transit.
    */
   public BooleanSupplier trackPresentParts(long source) {
     storeOpenParts();
     long maxNumber = lastNumber;
     Predicate<OutgoingPart> isTracked =
         part -> part.number <= maxNumber && part.header.getSourceQueue() == source;
-    return () -> committedNumber >= maxNumber && !sender.hasPart(isTracked);
+    return () -> committedNumber >= maxNumber && !sender.hasDeliverablePart(isTracked);
   }
 
   public void addFollowUps(long sourceQueue, ByteString followUps) {

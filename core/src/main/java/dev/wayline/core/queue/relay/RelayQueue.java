@@ -26,6 +26,9 @@ final class RelayQueue {
   final Destination destination;
   boolean isAwaitingTurn;
 
+  /** The last attempt has found a damaged part, which keeps the later ones waiting too. */
+  boolean isBlockedByDamage;
+
   private final Queue<OutgoingPart> parts = new ArrayDeque<>(4);
   private int openRelayCount;
   private boolean isUrgent;

@@ -1,6 +1,7 @@
 package dev.wayline.core.queue.relay;
 
 import dev.wayline.api.v1.Failure;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
@@ -59,8 +60,10 @@ final class RelaySender {
     return queues.isEmpty();
   }
 
-  boolean hasPart(Predicate<OutgoingPart> isMatch) {
-    return queues.values().stream().anyMatch(queue -> queue.hasPart(isMatch));
+  /** Ignores the parts that cannot arrive, because they are damaged or behind a damaged one. */
+  boolean hasDeliverablePart(Predicate<OutgoingPart> isMatch) {
+    return queues.values().stream()
+        .anyMatch(queue -> !queue.isBlockedByDamage && queue.hasPart(isMatch));
   }
 
   /**
@@ -172,7 +175,12 @@ final class RelaySender {
         scheduleAttempt();
         return;
       }
-      Join.runAll(parts, this::readPart, this::sendParts, _ -> scheduleAttempt());
+      Join.runAll(parts, this::readPart, this::sendParts, this::handleReadFailure);
+    }
+
+    private void handleReadFailure(Failure failure) {
+      queue.isBlockedByDamage = failure.getCode() == FailureCode.DATA_CORRUPTED;
+      scheduleAttempt();
     }
 
     private boolean tryReserveMemory() {
@@ -210,6 +218,7 @@ final class RelaySender {
     }
 
     private void sendParts(List<Command.Relay.Part> sentParts) {
+      queue.isBlockedByDamage = false;
       Command.Relay.Builder relay =
           Command.Relay.newBuilder()
               .setSource(root.getId().toRef())

@@ -8,6 +8,7 @@ import dev.wayline.cluster.LocalCluster;
 import dev.wayline.core.port.Layout;
 import dev.wayline.server.BackupCommand;
 import dev.wayline.server.InitCommand;
+import dev.wayline.server.RecoverCommand;
 import dev.wayline.server.RestoreCommand;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -31,6 +32,8 @@ class BackupCommandsTest extends ClusterFixture {
     assertThat(runCommand(1, new BackupCommand(), store, "--to=" + backup.url()))
         .contains("A server is running", original.getEndpoint(0));
     original.killServers();
+    // Without it, the backup needs the scan for old keys, which would rewrite all of them.
+    runCommand(0, new RecoverCommand(), store, "--workers-stopped");
     assertThat(runCommand(0, new BackupCommand(), store, "--to=" + backup.url()))
         .contains("is backed up");
     assertThat(runCommand(1, new InitCommand(), backup)).contains("wayline restore");
@@ -41,7 +44,7 @@ class BackupCommandsTest extends ClusterFixture {
                 restored,
                 "--from=" + backup.url(),
                 "--layout=" + otherLayout))
-        .contains("layout " + otherLayout + ", generation 1");
+        .containsPattern("layout " + otherLayout + ", generation [1-9]");
 
     startCluster(createOptions(otherLayout).setServerCount(1).setExternalStore(restored));
     new SampleBucket(cluster, client).verifyRestoredContent();
