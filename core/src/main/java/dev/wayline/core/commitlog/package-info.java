@@ -8,6 +8,8 @@
  * <ul>
  *   <li>Entries and fences are only created if absent. Entries are acknowledged in order, each
  *       after a check of the rollback marker.
+ *   <li>An entry is acknowledged only after reads have found the newest earlier writes ({@code
+ *       WriteVerifier}).
  *   <li>A root logs deltas only between a proved CAS that names the log, and the start of one that
  *       does not.
  *   <li>A load finds the end by a fence, never by a 404. It counts only after a CAS on the version

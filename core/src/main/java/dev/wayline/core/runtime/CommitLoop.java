@@ -11,6 +11,7 @@ import dev.wayline.core.commitlog.CommitLog.Pin;
 import dev.wayline.core.commitlog.CommitLogs;
 import dev.wayline.core.expiry.RootStalls;
 import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
@@ -274,6 +275,9 @@ final class CommitLoop implements CommitLog.Member {
         precondition = new IfMatch(tag);
         baseWriteMillis = OptionalLong.of(commit.startMillis());
         pins.recordStored(pin);
+        if (pin != null) {
+          pin.recordStored(ObjectNames.getRootName(id), tag);
+        }
         listener.onStored(commit.getSequence());
         onCommitted(commit, pin == null ? null : pin.getLog());
       }
