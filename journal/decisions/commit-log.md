@@ -162,7 +162,7 @@ They grow with the servers' starts, like the markers. A `backup` or `recover` of
 
 A log that is no longer needed now closes only with no entry in flight. Such an entry stayed until the sweep, which failed a test in 3 of 4 schedules.
 
-A hole is still worse than CAS in one way. A shard with a delta in it loses what was acknowledged after the rollback, if its server crashes before the next checkpoint; CAS would have refused those calls.
+A hole is still worse than CAS in one way. A shard with a delta in it loses what was acknowledged after the rollback, if its server crashes before the next checkpoint; CAS would have refused those calls. That now needs a rollback [without an outage](../bugs/recovery/log-acknowledges-behind-hole.md).
 If the server survives, it loses nothing, unlike CAS. A server's search for a hole trusts 404s, so stale reads of all the later entries hide it.
 
 ### Tuning
@@ -192,7 +192,6 @@ With the log, a general overload left one loop's lag at 130 ms, just below the l
 
 - In one saturated run, about 40% of the replies came by CAS, so logs seem to close under overload. The model, at 60% of a loop's time, closed none.
 - One audit of 100 s with 22 faults found no violation. A long one, the fleet's recovery time and its cost after these changes are not measured. A rolling upgrade from 0.4.0 passed, but its report does not show whether a log opened.
-- The exhaustive model has no hole.
 
 **The log alone does not let a bucket grow to 100 servers.** 64 shards still occupy at most 64 loops. A default of 256 or 512 becomes affordable in writes, but first a task queue must stop
 having a partition in every shard, which causes the extra commands. A bucket of 0.4.0 needs a split in either design.

@@ -29,8 +29,7 @@ class Rule(Enum):
     TRUNCATE_ONLY_AFTER_THE_CHECKPOINT_IS_PROVED = auto()
     SWEEP_BY_CONFIRMED_POSITIONS = auto()
     CHECK_THE_ROLLBACK_MARKER_FOR_EACH_ENTRY = auto()
-    READ_BACK_THE_NEWEST_ENTRIES = auto()
-    READ_BACK_UNTIL_A_LATER_ENTRY_IS_STORED = auto()
+    CLOSE_THE_LOG_AFTER_AN_OUTAGE = auto()
 
 
 class Scenario(NamedTuple):
@@ -42,8 +41,8 @@ class Scenario(NamedTuple):
     has_truncation: bool = False
     has_sweep: bool = False
     has_rollback: bool = False
-    # The store undoes only its last entries, so the rollback marker shows nothing.
-    has_short_rollback: bool = False
+    # The store restarts without an entry, but with the newest rollback marker.
+    has_hole: bool = False
 
 
 class Version(NamedTuple):
@@ -72,24 +71,6 @@ class Takeover(NamedTuple):
     has_end: bool
 
 
-class Read(NamedTuple):
-    """A read of `slot`, which the entry at `entry_slot` waits for."""
-
-    entry_slot: int
-    slot: int
-    is_last: bool
-
-
-class Verifier(NamedTuple):
-    """What the writer reads back. Only a scenario with a short rollback uses it."""
-
-    stored_slots: frozenset[int] = frozenset()
-    unverified_slots: frozenset[int] = frozenset()
-    # For each entry: the slots that were unverified when it was built.
-    preceding_slots: tuple[frozenset[int], ...] = ()
-    reads: frozenset[Read] = frozenset()
-
-
 class State(NamedTuple):
     slots: tuple[str, ...]
     slot_histories: tuple[frozenset[str], ...]
@@ -105,9 +86,7 @@ class State(NamedTuple):
     rollback_slot: int | None = None
     # The writer builds and acknowledges no further entry.
     is_closed: bool = False
-    # The slots in the order in which the store applied them, until a short rollback.
-    applied_slots: tuple[int, ...] = ()
-    verifier: Verifier = Verifier()
+    has_hole: bool = False
 
 
 def replace_at(values: tuple[T, ...], index: int, value: T) -> tuple[T, ...]:
@@ -156,15 +135,8 @@ class Model:
 
     def _check_invariants(self, state: State) -> str | None:
         if state.rollback_slot is not None:
-            late_slots = [slot for slot in state.acknowledged_slots if slot >= state.rollback_slot]
-            if self.scenario.has_short_rollback:
-                has_hole = any(EMPTY in state.slots[:slot] for slot in late_slots)
-                return (
-                    "acknowledges an entry from after a rollback behind a hole"
-                    if has_hole
-                    else None
-                )
-            return "acknowledges an entry from after a rollback" if late_slots else None
+            is_late = any(slot >= state.rollback_slot for slot in state.acknowledged_slots)
+            return "acknowledges an entry from after a rollback" if is_late else None
         for root in ROOTS:
             sequence, slot, _ = state.versions[root][-1]
             while slot is not None and state.slots[slot] == ENTRY:
@@ -194,69 +166,18 @@ class Model:
             yield state._replace(
                 slots=(EMPTY,) * len(state.slots), rollback_slot=len(state.entries)
             )
-        if self.scenario.has_short_rollback:
-            yield from self._undo_entries(state)
-            yield from self._verify_entries(state)
+        if self.scenario.has_hole and not state.has_hole:
+            yield from self._lose_entries(state)
 
-    def _undo_entries(self, state: State) -> Iterator[State]:
-        for kept_count in range(len(state.applied_slots)):
-            kept_slots = state.applied_slots[:kept_count]
-            slots = tuple(
-                ENTRY if slot in kept_slots else EMPTY for slot in range(len(state.slots))
-            )
-            yield state._replace(slots=slots, applied_slots=(), rollback_slot=len(state.entries))
-
-    def _start_reads(self, state: State) -> Verifier:
-        """Returns the verifier after the next entry has been built."""
-        verifier = state.verifier
-        if not self.scenario.has_short_rollback:
-            return verifier
-        reads = {
-            Read(
-                len(state.entries),
-                slot,
-                is_last=self.dropped_rule is Rule.READ_BACK_UNTIL_A_LATER_ENTRY_IS_STORED
-                or any(slot in verifier.preceding_slots[later] for later in verifier.stored_slots),
-            )
-            for slot in verifier.unverified_slots
-            if self.dropped_rule is not Rule.READ_BACK_THE_NEWEST_ENTRIES
-        }
-        return verifier._replace(
-            preceding_slots=(*verifier.preceding_slots, verifier.unverified_slots),
-            reads=verifier.reads | reads,
+    def _lose_entries(self, state: State) -> Iterator[State]:
+        """Only the versions that are acknowledged after the restart must survive."""
+        restarted = state._replace(
+            members=tuple(member._replace(acknowledged_sequence=0) for member in state.members),
+            is_closed=self.dropped_rule is not Rule.CLOSE_THE_LOG_AFTER_AN_OUTAGE,
+            has_hole=True,
         )
-
-    def _verify_entries(self, state: State) -> Iterator[State]:
-        """No reply outlasts a rollback, and no read returns an entry that the store has lost."""
-        verifier = state.verifier
-        for slot, value in enumerate(state.slots):
-            if value == ENTRY and slot not in verifier.stored_slots:
-                stored = verifier._replace(
-                    stored_slots=verifier.stored_slots | {slot},
-                    unverified_slots=verifier.unverified_slots | {slot},
-                )
-                yield state._replace(verifier=stored)
-        for read in verifier.reads:
-            if state.slots[read.slot] == ENTRY or read.slot not in verifier.unverified_slots:
-                found = verifier._replace(
-                    reads=verifier.reads - {read},
-                    unverified_slots=verifier.unverified_slots
-                    - ({read.slot} if read.is_last else set()),
-                )
-                yield state._replace(verifier=found)
-
-    def _is_checked(self, state: State, slot: int) -> bool:
-        """Returns whether the checks that start with the entry at `slot` have passed."""
-        if self.scenario.has_short_rollback:
-            return slot in state.verifier.stored_slots and all(
-                read.entry_slot != slot for read in state.verifier.reads
-            )
-        # A create succeeds on any store.
-        return (
-            state.rollback_slot is None
-            or slot < state.rollback_slot
-            or self.dropped_rule is Rule.CHECK_THE_ROLLBACK_MARKER_FOR_EACH_ENTRY
-        )
+        for slot in state.acknowledged_slots:
+            yield store_slot(restarted, slot, EMPTY)
 
     def _build_entries(self, state: State) -> Iterator[State]:
         if state.is_closed:
@@ -264,27 +185,26 @@ class Model:
         in_flight_count = len(state.entries) - len(state.acknowledged_slots)
         if len(state.entries) < self.scenario.entry_count and in_flight_count < MAX_IN_FLIGHT_COUNT:
             for root, member in enumerate(state.members):
-                # A hole is the same for every root.
-                if member.is_logging and not (root and self.scenario.has_short_rollback):
+                if member.is_logging:
                     entry = replace_at((0,) * len(ROOTS), root, member.sequence + 1)
                     built = set_member(state, root, member._replace(sequence=entry[root]))
-                    yield built._replace(
-                        entries=(*state.entries, entry), verifier=self._start_reads(state)
-                    )
+                    yield built._replace(entries=(*state.entries, entry))
 
     def _write_entries(self, state: State) -> Iterator[State]:
         for slot, entry in enumerate(state.entries):
-            # Also a late copy, after the slot has been deleted, but not after a short rollback.
-            if state.slots[slot] == EMPTY and slot not in state.verifier.stored_slots:
-                is_ordered = self.scenario.has_short_rollback and state.rollback_slot is None
-                applied_slots = (*state.applied_slots, slot) if is_ordered else ()
-                yield store_slot(state, slot, ENTRY)._replace(applied_slots=applied_slots)
+            # Also a late copy, after the slot has been deleted.
+            if state.slots[slot] == EMPTY:
+                yield store_slot(state, slot, ENTRY)
             is_next = slot == len(state.acknowledged_slots)
+            # The marker's check starts with the entry, and a create succeeds on any store.
+            is_checked = state.rollback_slot is None or slot < state.rollback_slot
             if (
                 ENTRY in state.slot_histories[slot]
                 and not state.is_closed
                 and (is_next or self.dropped_rule is Rule.ACKNOWLEDGE_ONLY_A_PREFIX)
-                and self._is_checked(state, slot)
+                and (
+                    is_checked or self.dropped_rule is Rule.CHECK_THE_ROLLBACK_MARKER_FOR_EACH_ENTRY
+                )
             ):
                 members = tuple(
                     member._replace(
@@ -412,9 +332,7 @@ TAKEOVERS = Scenario(entry_count=2, root_write_count=1, takeover_count=2, has_sw
 MOVES = Scenario(entry_count=2, root_write_count=2, takeover_count=1, has_sweep=True)
 TRUNCATION = Scenario(entry_count=2, root_write_count=2, takeover_count=1, has_truncation=True)
 ROLLBACK = Scenario(entry_count=2, root_write_count=1, takeover_count=0, has_rollback=True)
-SHORT_ROLLBACK = Scenario(
-    entry_count=4, root_write_count=0, takeover_count=0, has_short_rollback=True
-)
+HOLE = Scenario(entry_count=2, root_write_count=2, takeover_count=0, has_hole=True)
 
 RULES_BY_SCENARIO = {
     TAKEOVERS: [
@@ -430,10 +348,7 @@ RULES_BY_SCENARIO = {
     ],
     TRUNCATION: [Rule.TRUNCATE_BELOW_EVERY_ROOT, Rule.TRUNCATE_ONLY_AFTER_THE_CHECKPOINT_IS_PROVED],
     ROLLBACK: [Rule.CHECK_THE_ROLLBACK_MARKER_FOR_EACH_ENTRY],
-    SHORT_ROLLBACK: [
-        Rule.READ_BACK_THE_NEWEST_ENTRIES,
-        Rule.READ_BACK_UNTIL_A_LATER_ENTRY_IS_STORED,
-    ],
+    HOLE: [Rule.CLOSE_THE_LOG_AFTER_AN_OUTAGE],
 }
 
 

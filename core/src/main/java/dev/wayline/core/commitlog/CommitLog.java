@@ -1,7 +1,6 @@
 package dev.wayline.core.commitlog;
 
 import com.google.protobuf.ByteString;
-import dev.wayline.core.commitlog.WriteVerifier.StoredWrite;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +40,6 @@ public final class CommitLog {
 
   private static final int TIMEOUT_INTERVAL_COUNT = 8;
 
-  /** A store cannot restart in less, so a faster entry follows the reads that started with it. */
-  private static final long MAX_VERIFICATION_AGE_MILLIS = 400;
-
   /** At most twice as many entries lie between two writes of the rollback marker. */
   private static final int MARKER_INTERVAL_COUNT = LogReplay.MAX_HOLE_COUNT / 4;
 
@@ -52,7 +47,6 @@ public final class CommitLog {
   private final ServerLogs serverLogs;
   private final Loop loop;
   private final LongSupplier intervalMillis;
-  private final WriteVerifier verifier;
   private final long id;
 
   /** A replay's work is measured in bytes, and each entry counts for this many more. */
@@ -68,6 +62,7 @@ public final class CommitLog {
   private long nextIndex;
   private long acknowledgedCount;
   private long deletedCount;
+  private long initialOutageCount;
   private long totalBytes;
   private long inFlightBytes;
   private long lastEntryMillis;
@@ -76,7 +71,6 @@ public final class CommitLog {
   private double dueCheckpointCount;
   private @Nullable Cancellable entryTimer;
   private boolean isEntryScheduled;
-  private boolean hasMissingEntry;
   private boolean isClosing;
   private boolean isClosed;
 
@@ -94,7 +88,6 @@ public final class CommitLog {
     /** Starts to move the root's pin forward, or returns false if that is in progress. */
     boolean tryStartCheckpoint();
 
-    /** The root must continue by CAS, and ignore the later acknowledgements. */
     void onLogClosed(CommitLog log);
   }
 
@@ -103,7 +96,6 @@ public final class CommitLog {
     private final Member member;
     private final long index = nextIndex;
     private final long precedingBytes = totalBytes;
-    private @Nullable String storedName;
 
     private Pin(Member member) {
       this.member = member;
@@ -117,17 +109,8 @@ public final class CommitLog {
       return LogPosition.newBuilder().setLogId(id).setIndex(index).build();
     }
 
-    /** Follows the successful CAS of the version with this position. Older pins are released. */
-    public void recordStored(String name, String tag) {
-      storedName = name;
-      verifier.addWrite(new StoredWrite(name, tag, () -> member.onLogClosed(CommitLog.this)));
-    }
-
     /** Follows a successful CAS of a later version. */
     public void release() {
-      if (storedName != null) {
-        verifier.removeWrite(storedName);
-      }
       pins.remove(this);
       deleteUnpinnedEntries();
     }
@@ -137,17 +120,10 @@ public final class CommitLog {
 
   private static final class PendingEntry {
     final List<LoggedVersion> versions = new ArrayList<>();
-    List<StoredWrite> precedingWrites = List.of();
     Cancellable writer = Cancellable.NONE;
     Cancellable timeout = Cancellable.NONE;
-    long startMillis;
     int byteCount;
-    int openReadCount;
     boolean isStored;
-
-    boolean isComplete() {
-      return isStored && openReadCount == 0;
-    }
   }
 
   /** {@code intervalMillis} is the least time between the starts of two entries. */
@@ -156,7 +132,6 @@ public final class CommitLog {
     this.storage = storage;
     this.loop = storage.loop();
     this.intervalMillis = intervalMillis;
-    this.verifier = new WriteVerifier(storage.store());
     this.id = serverLogs.allocateId();
     this.usualTailBytes = LogReplay.computeUsualTailBytes(storage.config());
     this.lastEntryMillis = loop.getMonotonicMillis();
@@ -175,11 +150,6 @@ public final class CommitLog {
 
   boolean hasFailedFirstEntry() {
     return isClosed && nextIndex > 0 && acknowledgedCount == 0;
-  }
-
-  /** Returns whether reads did not find an entry: they lag, or the store has gone back. */
-  boolean hasMissingEntry() {
-    return hasMissingEntry;
   }
 
   /** Returns the position for a version that has all of the member's deltas so far. */
@@ -221,7 +191,6 @@ public final class CommitLog {
       entry.timeout.cancel();
     }
     pendingEntries.clear();
-    verifier.removeAllWrites();
     waitingMembers.clear();
     List.copyOf(pins).forEach(pin -> pin.member.onLogClosed(this));
   }
@@ -282,38 +251,20 @@ public final class CommitLog {
     pendingEntries.add(entry);
     inFlightBytes += entry.byteCount;
     String name = ObjectNames.getLogEntryName(id, index);
+    if (index == 0) {
+      initialOutageCount = getOutageCount();
+    }
     if (index % MARKER_INTERVAL_COUNT == 0) {
       requestMarkerWrite(name);
     }
     EntryWriter writer =
-        new EntryWriter(storage.store(), name, body, tag -> handleResult(entry, name, tag));
+        new EntryWriter(storage.store(), name, body, isStored -> handleResult(entry, isStored));
     entry.writer = writer;
     // The log's prefix or endpoint may be failing, while those of its roots work.
     entry.timeout =
         loop.schedule(
             ENTRY_TIMEOUT_MILLIS + TIMEOUT_INTERVAL_COUNT * entryIntervalMillis, this::close);
-    entry.startMillis = loop.getMonotonicMillis();
-    entry.precedingWrites = verifier.listWrites();
     writer.start();
-    verifyWrites(entry, entry.precedingWrites);
-  }
-
-  private void verifyWrites(PendingEntry entry, List<StoredWrite> writes) {
-    entry.openReadCount += writes.size();
-    for (StoredWrite write : writes) {
-      verifier.verifyWrite(
-          write,
-          () -> {
-            entry.openReadCount--;
-            acknowledgeEntries(entry);
-          });
-    }
-  }
-
-  /** The CAS with which each root continues also stores the deltas that are lost. */
-  private void closeForMissingEntry() {
-    hasMissingEntry = true;
-    close();
   }
 
   /** A rollback that undoes no write of the marker leaves a hole, which a replay must find. */
@@ -325,26 +276,20 @@ public final class CommitLog {
     markerRequestMillis = loop.getMonotonicMillis();
   }
 
-  private void handleResult(PendingEntry entry, String name, Optional<String> tag) {
-    if (tag.isEmpty()) {
+  private long getOutageCount() {
+    return storage.store().getGuard().getOutageCount(ObjectNames.getLogEntryName(id, 0));
+  }
+
+  private void handleResult(PendingEntry entry, boolean isStored) {
+    // A store that restarts may lose its last entries, and no replay would get past that hole.
+    // The CAS with which each root continues stores their deltas again.
+    if (!isStored || getOutageCount() != initialOutageCount) {
       close();
       return;
     }
     entry.isStored = true;
-    entry.precedingWrites.forEach(StoredWrite::recordLaterWrite);
-    if (loop.getMonotonicMillis() - entry.startMillis > MAX_VERIFICATION_AGE_MILLIS) {
-      verifyWrites(entry, verifier.listWrites());
-    }
-    verifier.addWrite(new StoredWrite(name, tag.get(), this::closeForMissingEntry));
-    acknowledgeEntries(entry);
-  }
-
-  private void acknowledgeEntries(PendingEntry entry) {
-    if (!entry.isComplete()) {
-      return;
-    }
     entry.timeout.cancel();
-    while (!pendingEntries.isEmpty() && pendingEntries.getFirst().isComplete()) {
+    while (!pendingEntries.isEmpty() && pendingEntries.getFirst().isStored) {
       PendingEntry acknowledged = pendingEntries.removeFirst();
       acknowledgedCount++;
       inFlightBytes -= acknowledged.byteCount;
@@ -384,9 +329,7 @@ public final class CommitLog {
   private void deleteUnpinnedEntries() {
     long endIndex = Math.min(acknowledgedCount, pins.isEmpty() ? nextIndex : pins.getFirst().index);
     for (; deletedCount < endIndex; deletedCount++) {
-      String name = ObjectNames.getLogEntryName(id, deletedCount);
-      verifier.removeWrite(name);
-      storage.deleter().deleteObject(name);
+      storage.deleter().deleteObject(ObjectNames.getLogEntryName(id, deletedCount));
     }
   }
 }

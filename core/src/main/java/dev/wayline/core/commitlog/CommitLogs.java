@@ -14,9 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommitLogs {
   private static final long PERIOD_MILLIS = 1000;
 
-  /**
-   * Each log that the store does not take, or does not return, stalls its roots until it closes.
-   */
+  /** Each log that the store does not take stalls its roots until it closes. */
   private static final long BACKOFF_MILLIS = 30_000;
 
   /** A log has about this many entries in flight. */
@@ -96,8 +94,7 @@ public final class CommitLogs {
     periodCommitMillis = 0;
     if (log != null && (!needsLog || log.isClosed())) {
       log.closeAfterPendingEntries();
-      if (log.hasFailedFirstEntry()
-          || (log.hasMissingEntry() && storage.config().commitLogMode() != CommitLogMode.ALWAYS)) {
+      if (log.hasFailedFirstEntry()) {
         nextOpenMillis = loop.getMonotonicMillis() + BACKOFF_MILLIS;
       }
       log = null;

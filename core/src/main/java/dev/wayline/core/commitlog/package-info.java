@@ -8,8 +8,7 @@
  * <ul>
  *   <li>Entries and fences are only created if absent. Entries are acknowledged in order, each
  *       after a check of the rollback marker.
- *   <li>An entry is acknowledged only after reads have found the newest earlier writes ({@code
- *       WriteVerifier}).
+ *   <li>No entry is acknowledged after an outage of the store, which may have lost earlier ones.
  *   <li>A root logs deltas only between a proved CAS that names the log, and the start of one that
  *       does not.
  *   <li>A load finds the end by a fence, never by a 404. It counts only after a CAS on the version

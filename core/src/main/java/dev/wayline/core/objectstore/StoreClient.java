@@ -151,11 +151,6 @@ public final class StoreClient {
     return startRequest(createRead(name, null, 0), priority, verifier);
   }
 
-  /** Reads an object's first byte, for the tag that comes with it. */
-  public void getTag(String name, Priority priority, Handler<GetResult> handler) {
-    startRequest(createRead(name, new Range(0, 1), 0), priority, handler);
-  }
-
   /** As {@link #getObject}, but the first attempt starts before every queued read. */
   public void getObjectFirst(String name, Handler<GetResult> handler) {
     reads.selectScheduler(name).moveToFront(getObject(name, Priority.CONTROL, handler));

@@ -60,6 +60,12 @@ public interface StoreGuard {
     /** Returns whether every interruption has had its verdict. */
     boolean isOpen();
 
+    /**
+     * Returns how often the endpoint may have restarted. It rises before the first result from
+     * after a restart is passed on.
+     */
+    long getOutageCount();
+
     /** Returns whether a CAS on a version that this process wrote so long ago replaces a check. */
     boolean isCheckedByCas(long baseAgeMillis);
 
@@ -92,6 +98,12 @@ public interface StoreGuard {
 
   /** Returns the barrier of the endpoint that has {@code name}, or null before the start. */
   @Nullable Barrier findBarrier(String name);
+
+  /** Returns {@link Barrier#getOutageCount} of the endpoint that has {@code name}. */
+  default long getOutageCount(String name) {
+    Barrier barrier = findBarrier(name);
+    return barrier == null ? 0 : barrier.getOutageCount();
+  }
 
   /** Runs {@code task} once a new check of each endpoint, and each interruption, has a verdict. */
   void awaitAllEndpoints(Loop loop, Runnable task);

@@ -43,6 +43,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   private final AtomicInteger sentCommitCount = new AtomicInteger();
   private final AtomicBoolean isWatchingSilence = new AtomicBoolean();
   private final AtomicLong interruptionCount = new AtomicLong(1);
+  private final AtomicLong outageCount = new AtomicLong();
   private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
   private final AtomicBoolean hasUncheckedCommit = new AtomicBoolean();
   private volatile long checkedInterruptionCount;
@@ -77,6 +78,11 @@ final class CommitBarrier implements StoreGuard.Barrier {
   @Override
   public boolean isOpen() {
     return checkedInterruptionCount == interruptionCount.get();
+  }
+
+  @Override
+  public long getOutageCount() {
+    return outageCount.get();
   }
 
   /** The rollback marker's newest version can be as old, so a read of it would prove no more. */
@@ -172,7 +178,7 @@ final class CommitBarrier implements StoreGuard.Barrier {
   @Override
   public void recordFailure() {
     if (consecutiveFailureCount.incrementAndGet() >= MAX_CONSECUTIVE_FAILURE_COUNT) {
-      interruptionCount.incrementAndGet();
+      recordOutage();
     }
   }
 
@@ -217,11 +223,16 @@ final class CommitBarrier implements StoreGuard.Barrier {
         this::preventSilence);
   }
 
+  private void recordOutage() {
+    outageCount.incrementAndGet();
+    recordInterruption();
+  }
+
   private void endSilence(long nowMillis) {
     long silenceMillis = nowMillis - silenceStartMillis;
     if (silenceMillis > maxSilenceMillis) {
       // First, so that a loop that sees the new start also sees the interruption.
-      interruptionCount.incrementAndGet();
+      recordOutage();
     }
     if (silenceMillis > 0) {
       silenceStartMillis = nowMillis;

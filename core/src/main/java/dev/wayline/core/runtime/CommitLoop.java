@@ -74,6 +74,9 @@ final class CommitLoop implements CommitLog.Member {
   /** The next checkpoint waits until the compactor has ended this many flushes. */
   private long checkpointFlushCount = NO_CHECKPOINT;
 
+  /** The outages of the root's endpoint before the CAS with which it entered its log. */
+  private long attachOutageCount;
+
   private boolean hasDeltaAfterCheckpoint;
   private boolean isRetiring;
 
@@ -220,6 +223,9 @@ final class CommitLoop implements CommitLog.Member {
     // The first CAS after a load may meet another owner, which would fence the log.
     CommitLog nextLog =
         isCommitRequested && current.isConfirmed() && !isRetiring ? logs.findOpenLog(id) : null;
+    if (nextLog != null) {
+      attachOutageCount = getOutageCount();
+    }
     Root.Commit commit = buildCommit(current);
     if (commit != null) {
       // Shared roots are few, and a renewal that arrives during a write must wait for it.
@@ -275,9 +281,6 @@ final class CommitLoop implements CommitLog.Member {
         precondition = new IfMatch(tag);
         baseWriteMillis = OptionalLong.of(commit.startMillis());
         pins.recordStored(pin);
-        if (pin != null) {
-          pin.recordStored(ObjectNames.getRootName(id), tag);
-        }
         listener.onStored(commit.getSequence());
         onCommitted(commit, pin == null ? null : pin.getLog());
       }
@@ -411,10 +414,18 @@ final class CommitLoop implements CommitLog.Member {
 
   @Override
   public void onAcknowledged(CommitLog source, long sequence) {
+    // The store may have lost the root object that names the log, which only a CAS would show.
+    if (source.equals(log) && getOutageCount() != attachOutageCount) {
+      leaveLog();
+    }
     if (source.equals(log)) {
       Root current = requireNonNull(root);
       current.getScope().runTask(() -> confirmDeltas(current, sequence));
     }
+  }
+
+  private long getOutageCount() {
+    return storage.store().getGuard().getOutageCount(ObjectNames.getRootName(id));
   }
 
   private void confirmDeltas(Root current, long sequence) {

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 final class LogRollbackTest {
   private static final int MAX_ATTEMPT_COUNT = 50;
 
+  /** Shorter than the timeout of an entry, which would close the log. */
+  private static final int OUTAGE_MILLIS = 600;
+
   private final ScriptedCluster script =
       new ScriptedCluster(
           Layout.PACKED,
@@ -32,7 +35,6 @@ final class LogRollbackTest {
             cluster.getStore().setFaults(RollbackRun.HEALTHY);
           });
   private final List<String> writtenNames = new ArrayList<>();
-  private long outageEndMillis;
   private String key;
   private long token;
   private long sequence;
@@ -45,7 +47,7 @@ final class LogRollbackTest {
           if (request instanceof StoreRequest.Put put) {
             writtenNames.add(put.name());
           }
-          return !request.isWrite() || script.scheduler.getMillis() >= outageEndMillis;
+          return true;
         });
     acquireKey("k");
     // A log opens after a second of commits.
@@ -56,19 +58,8 @@ final class LogRollbackTest {
 
   @Test
   void writeAfterALostEntrySurvives() {
-    restoreBucket(findLoneWrite("/log/", () -> writeState("lost")));
-
-    assertThat(writeState("after").hasPutState()).isTrue();
-
-    assertThat(readStateAfterCrash().getGetState().getData().toStringUtf8()).isEqualTo("after");
-  }
-
-  /** The reads that start with the entry still find the lost one. */
-  @Test
-  void writeThatIsRepeatedAfterALostEntrySurvives() {
-    long backupMicros = findLoneWrite("/log/", () -> writeState("lost"));
-    outageEndMillis = script.scheduler.getMillis() + 450;
-    script.scheduler.scheduleMillis(300, () -> restoreBucket(backupMicros));
+    restartStore(findLoneWrite("/log/", () -> writeState("lost")));
+    script.scheduler.runForMillis(OUTAGE_MILLIS);
 
     assertThat(writeState("after").hasPutState()).isTrue();
 
@@ -76,31 +67,40 @@ final class LogRollbackTest {
   }
 
   @Test
-  void writeAfterALostEntryThatReadsStillReturnSurvives() {
-    long backupMicros = findLoneWrite("/log/", () -> writeState("lost"));
-    script.scheduler.runForMillis(100);
-    restoreBucket(backupMicros);
-    script.cluster.getStore().setFaults(RollbackRun.HEALTHY.withFixedReadLag(100));
+  void writeThatWaitsThroughTheOutageSurvives() {
+    restartStore(findLoneWrite("/log/", () -> writeState("lost")));
 
     assertThat(writeState("after").hasPutState()).isTrue();
 
-    Response read = readStateAfterCrash();
-    assertThat(read.hasGetState() || script.cluster.sumCounter(Counter.ROLLBACK_ALARMS) > 0)
-        .isTrue();
-    KnownIssue.expectFailure(
-        () -> assertThat(read.getGetState().getData().toStringUtf8()).isEqualTo("after"));
+    assertThat(readStateAfterCrash().getGetState().getData().toStringUtf8()).isEqualTo("after");
   }
 
   /** No replay would read the log, so not even a hole would show the loss. */
   @Test
   void writeAfterALostAttachmentIsRefused() {
     // The first commit of an idle shard is the CAS that names the log.
-    restoreBucket(findLoneWrite("/shard/", () -> acquireKey(key + "k")));
+    restartStore(findLoneWrite("/shard/", () -> acquireKey(key + "k")));
+    script.scheduler.runForMillis(OUTAGE_MILLIS);
 
     Response response = writeState("after");
 
     assertThat(response.hasFailure()).as("a refusal in %s", response).isTrue();
     assertThat(script.cluster.sumCounter(Counter.ROLLBACK_ALARMS)).isOne();
+  }
+
+  @Test
+  void writeAfterAnEntryThatIsLostWithoutAnOutageSurvives() {
+    long backupMicros = findLoneWrite("/log/", () -> writeState("lost"));
+    RollbackRun.restoreBucket(script.scheduler, script.cluster, backupMicros);
+
+    assertThat(writeState("after").hasPutState()).isTrue();
+
+    Response read = readStateAfterCrash();
+    assertThat(read.hasGetState() || script.cluster.sumCounter(Counter.ROLLBACK_ALARMS) > 0)
+        .as("the value or an alarm")
+        .isTrue();
+    KnownIssue.expectFailure(
+        () -> assertThat(read.getGetState().getData().toStringUtf8()).isEqualTo("after"));
   }
 
   /** Repeats {@code commit} until it causes the store's only write. Returns the time before it. */
@@ -117,7 +117,10 @@ final class LogRollbackTest {
     throw new AssertionError("the store never had a write to " + namePart + " alone");
   }
 
-  private void restoreBucket(long backupMicros) {
+  private void restartStore(long backupMicros) {
+    script.cluster.getStore().setFaults(RollbackRun.HEALTHY.withOutage(true));
+    script.scheduler.scheduleMillis(
+        OUTAGE_MILLIS, () -> script.cluster.getStore().setFaults(RollbackRun.HEALTHY));
     RollbackRun.restoreBucket(script.scheduler, script.cluster, backupMicros);
   }
 
