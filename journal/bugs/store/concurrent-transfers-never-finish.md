@@ -12,8 +12,8 @@ The timeout of a chunk also counted its time in the server's own queue. One fail
 
 | Part | Rule |
 |---|---|
-| `TransferWindow` | One for each endpoint and direction, shared by all loops. It limits the bytes in flight of objects above 64 KiB and commits above 512 KiB. The limit grows while transfers reach 4 MB/s, and shrinks while they do not. The target falls to 1.4 MB/s if a lone transfer is slow |
-| `TransferGroup` | New work whose first transfer cannot start within about 1 s (a stream) or 2 s (a call) gets `OVERLOADED` before it has used the link. Later transfers wait |
+| `TransferWindow` | One for each endpoint and direction, shared by all loops. It limits the bytes in flight of objects above 64 KiB and commits above 512 KiB. The limit grows while transfers reach 8 MB/s, and shrinks while they do not. The target falls to 1.4 MB/s if a lone transfer is slow |
+| `TransferGroup` | New work whose first transfer cannot start within 0.4 to 0.8 s (a stream) or 1.5 to 3 s (a call) gets `OVERLOADED` before it has used the link. Later transfers wait |
 | Timeouts | A wait behind transfers that succeed does not count. A wait behind a silent store does, so that is still reported after 9.4 s |
 | Read-ahead, parallel chunks, hedges | Only while the window has room |
 | `StoreAdmission` | Refuses a large enqueue or relay while two windows of bytes wait. In `packed` its bytes travel in a commit, which cannot be refused later |
@@ -43,12 +43,13 @@ Renewals beside the last four rows all succeeded.
 A new server starts with a window of 8 MiB, so its first large transfers take one more round trip. A reader that used to wait on a full link can now get `OVERLOADED`.
 While a link is full, a renewal in a shard with a large batch waits for that commit's turn.
 
-**What remains.** One chunk of 4 MiB must still reach the store within the adapter's 7.2 s, so a link needs 0.6 MB/s.
+**What remains.** One chunk of 4 MiB must still reach the store within the adapter's 7.2 s, so a link needs 0.6 MB/s. A library's call without a lease still gives up after its own timeout if it is refused for that long.
 
 **What failed.**
 
 - With only immutable objects in the window, `packed` finished 1 of the 60 enqueues. With large commits too it finished 49, and it needed the refusal for the rest.
 - With a fixed wait before a refusal, the refused readers returned together, and the link was idle meanwhile. The wait is now random.
+- With a target of 4 MB/s and a wait of up to 1.5 s for streams, a download's chunks came 2.5 s apart. The Python library allows 3 s at first, so 16 readers used 1,199 MB for 800. With the present values they use 800 MB, in 40 s. The tables above are from before that change.
 - Rejected by reasoning: a limit from the measured delivery rate, since transfers that end together make a short sample far too high; and serving the oldest stream first, since the others would exceed their clients' timeouts.
 
 **Tests.** `SlowLinkTest`, on a model of a shared link with the adapter's timeouts, and `LargeBatchAdmissionTest`.

@@ -5,8 +5,8 @@ package dev.wayline.core.objectstore;
  * refused before it has used the link to the store. The later ones wait for their turn.
  */
 public final class TransferGroup {
-  /** Every stream that is admitted lengthens the queue until it ends, so streams give way first. */
-  private static final long MAX_STREAM_WAIT_MILLIS = 1500;
+  /** Every admitted stream lengthens the wait for each chunk, which clients allow only 3 s. */
+  private static final long MAX_STREAM_WAIT_MILLIS = 800;
 
   private static final long MAX_CALL_WAIT_MILLIS = 3000;
   private static final long MAX_BACKGROUND_WAIT_MILLIS = 300_000;

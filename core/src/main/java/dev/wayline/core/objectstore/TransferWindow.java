@@ -25,7 +25,7 @@ final class TransferWindow {
   private static final double MIN_LIMIT_BYTES = 2 << 20;
   private static final double MAX_GROWTH_FACTOR = 4;
   private static final double TARGET_SLACK_MILLIS = 50;
-  private static final double TARGET_BYTES_PER_MILLI = 4000;
+  private static final double TARGET_BYTES_PER_MILLI = 8000;
 
   /** Above the 1 MB/s that a store adapter demands. */
   private static final double MIN_TARGET_BYTES_PER_MILLI = 1400;
