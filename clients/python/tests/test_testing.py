@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import secrets
+import sys
 import threading
+from concurrent.futures import Future
 
 import pytest
 
@@ -46,6 +48,7 @@ HANDLERS = {
     "follow-up": (return_follow_up(key="k", attributes={"a": "b"}, priority="high"), "completed"),
     "version mismatch": (lambda task: task.write_state(b"", expected_version=7), "retried"),
     "exception": (fail_after_write, "retried"),
+    "exit": (lambda task: sys.exit(2), "retried"),
     "permanent error": (raise_permanent_error, "dead"),
     "nested follow-up": (lambda task: {"next": FollowUp("out", b"")}, "retried"),
     "text state": (lambda task: Completion("text"), "retried"),
@@ -80,7 +83,7 @@ def test_tester_and_cluster_agree(client, handler, expected_ending):
     queue.run_worker(run_once, stop=stop, retry=retry)
     tester = HandlerTester(handler, retry=retry)
     tester.set_state(key, b"old")
-    with contextlib.suppress(Exception):
+    with contextlib.suppress(Exception, SystemExit):
         tester.run_task(b"body", key=key)
 
     status = queue.get_status()
@@ -104,6 +107,17 @@ def test_retry_has_the_progress_and_error_of_its_message():
     assert tester.retry_task().follow_ups == [FollowUp("out", b"2 part 1 ValueError")]
     with pytest.raises(ValueError, match="no further attempt"):
         tester.retry_task()
+
+
+@pytest.mark.parametrize(
+    ("handler", "error_type", "ending"),
+    [(lambda task: sys.exit(2), SystemExit, "dead"), (lambda task: Future(), TypeError, "retried")],
+)
+def test_attempt_counts_as_in_a_worker(handler, error_type, ending):
+    tester = HandlerTester(handler, retry=wayline.RetryPolicy(max_attempts=1))
+    with pytest.raises(error_type):
+        tester.run_task()
+    assert tester.last_attempt.ending == ending
 
 
 def test_revoked_lease_completes_nothing():

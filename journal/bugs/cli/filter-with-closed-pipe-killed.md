@@ -13,6 +13,6 @@ Failing every command that leaves a process behind was rejected: the manual prom
 
 **Cost.** A second scan of the processes every 200 ms. A service that once read a named pipe, and that the command leaves running, now holds the job with a notice, as any filter that never ends does.
 
-**What remains.** A process that had its pipe open only between two scans, and whose arguments name no pipe that still exists, leaves no trace. It is killed with a notice.
+**What remains.** A process that had its pipe open only between two scans, and whose arguments name no pipe that still exists, leaves no trace. It is killed with a notice; `waitsForAnOutputFilterThatLeavesNoTraceOfItsPipe` is an expected failure.
 
 **Tests.** `waitsForAnOutputFilterThatHasClosedTheNamedPipeInItsArguments` failed before. `killsALoopThatWaitsToOpenItsNamedPipeAgain` is its control, and `PipeReadersTest` covers the scans.

@@ -173,10 +173,7 @@ class WorkerLoop:
                 return None
             except BaseException as error:
                 reservation.close()  # The process must end before the key is free.
-                if _ends_worker(error):
-                    task._refund_attempt(error)
-                else:
-                    task._fail_attempt(error)
+                return_failed_task(task, error)
                 raise
             # Not earlier, because a handler could take the upload's error for a failure.
             task._is_grace_period_over = self.group.is_grace_period_over
@@ -186,6 +183,13 @@ class WorkerLoop:
                 self.slot_user.record_completion(read_clock() - started_at)
                 return None
             return self.consumer.complete_and_receive(task, completion, self.visibility)
+
+
+def return_failed_task(task: Task, error: BaseException) -> None:
+    if _ends_worker(error):
+        task._refund_attempt(error)
+    else:
+        task._fail_attempt(error)
 
 
 def _ends_worker(error: BaseException) -> bool:

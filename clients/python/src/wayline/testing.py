@@ -16,6 +16,7 @@ from ._memory_server import VISIBILITY, Attempt, MemoryServer, check_messages
 from ._models import NewMessage, encode_message
 from ._retry import DEFAULT_RETRY, RetryPolicy
 from ._task import Task
+from ._worker import return_failed_task
 
 __all__ = ["Attempt", "HandlerTester"]
 
@@ -78,8 +79,12 @@ class HandlerTester:
         try:
             with task:
                 self._task = task
-                result = self._call_handler(task)
-                check_finished(result)
+                try:
+                    result = self._call_handler(task)
+                    check_finished(result)
+                except BaseException as error:
+                    return_failed_task(task, error)
+                    raise
                 if task._needs_completion:
                     task._send_completion(create_completion(result))
         finally:

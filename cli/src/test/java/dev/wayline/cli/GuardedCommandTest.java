@@ -17,6 +17,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -221,6 +222,31 @@ class GuardedCommandTest {
       assertThat(runScript(guard, "mkfifo fifo; " + loop + " & echo line >fifo; exit 3"))
           .isEqualTo(3);
     }
+  }
+
+  @Test
+  void killsAHelperThatNeverReadsItsInputPipe() throws Exception {
+    String start = "bash -c 'exec 5> >(: >started; sleep 3; : >log)'; ";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, start + awaitFile("started"))).isZero();
+    }
+    assertThat(directory.resolve("log")).as("the bug is gone; invert this test").exists();
+    Assumptions.abort("Expected failure: the commit waited for the helper");
+  }
+
+  @Test
+  void waitsForAnOutputFilterThatLeavesNoTraceOfItsPipe() throws Exception {
+    String filter = "(read line <fifo; rm fifo; : >closed; sleep 10; : >log) & ";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, "mkfifo fifo; " + filter + "echo >fifo; " + awaitFile("closed")))
+          .isZero();
+    }
+    Assumptions.assumeTrue(
+        Files.exists(directory.resolve("log")), "Expected failure: the filter was killed");
+  }
+
+  private static String awaitFile(String name) {
+    return "until test -e " + name + "; do sleep 0.01; done";
   }
 
   @Test

@@ -75,7 +75,7 @@ final class Connection {
   private final ClientCall<RequestBatch, ResponseBatch> stream;
   private final Map<Long, RetryingCall> openCalls = new HashMap<>();
 
-  /** A backlog stays here instead of in gRPC's buffer, so that a ping can overtake it. */
+  /** A backlog stays here instead of in gRPC's buffer, so that pings and renewals overtake it. */
   private final Queue<RequestBatch> unsentBatches = new ArrayDeque<>();
 
   private Phase phase = Phase.CONNECTING;
@@ -186,7 +186,11 @@ final class Connection {
       endAttempt(callId, Responses.createFailure(FailureCode.TOO_LARGE, message));
       return;
     }
-    reserveBatch(framedBytes).addRequests(request);
+    if (!unsentBatches.isEmpty() && (request.hasRenew() || request.hasExtend())) {
+      stream.sendMessage(RequestBatch.newBuilder().addRequests(request).build());
+    } else {
+      reserveBatch(framedBytes).addRequests(request);
+    }
     if (!call.mayWait()) {
       silence.expectResponse();
     }

@@ -171,7 +171,7 @@ final class HandlerWorkTest extends ClientTestBase {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TIMEOUT", "LOSS"})
+  @EnumSource(names = {"DRAIN", "LOSS"})
   void subprocessOfAnExecutorThatTheHandlerShutsDownIsKilled(Ending ending) throws Exception {
     CountDownLatch started = new CountDownLatch(1);
     startWorker(
@@ -189,6 +189,9 @@ final class HandlerWorkTest extends ClientTestBase {
         });
     started.await();
     isFenced = ending == Ending.LOSS;
+    if (ending == Ending.DRAIN) {
+      worker.drain(Duration.ZERO);
+    }
 
     assertThat(wasRunningAtNack).succeedsWithin(MINUTE).isEqualTo(false);
   }
@@ -391,6 +394,24 @@ final class HandlerWorkTest extends ClientTestBase {
 
     assertThat(job.isDone()).as("the limit is gone; invert this test").isFalse();
     Assumptions.abort("Expected failure of a documented limit: the job still ran at the nack");
+  }
+
+  @Test
+  void jobOfANewPoolWithASharedThreadFactoryEndsBeforeTheNack() throws Exception {
+    ThreadFactory factory = Executors.defaultThreadFactory();
+    FutureTask<Boolean> job = new FutureTask<>(this::awaitTestEnd);
+    runAttempt(
+        Ending.EXCEPTION,
+        () -> {
+          ExecutorService pool = Executors.newSingleThreadExecutor(factory);
+          pool.execute(job);
+          pool.shutdown();
+          return pool;
+        });
+    wasRunningAtNack.get();
+
+    assertThat(job.isDone()).as("the bug is gone; invert this test").isFalse();
+    Assumptions.abort("Expected failure: the job still ran at the nack");
   }
 
   /** Runs a handler that calls {@code startWork}, and ends it as {@code ending} says. */

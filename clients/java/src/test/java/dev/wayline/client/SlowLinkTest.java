@@ -3,7 +3,13 @@ package dev.wayline.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.wayline.api.v1.EnqueueResponse;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.Request;
+import dev.wayline.api.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +27,47 @@ final class SlowLinkTest extends ClientTestBase {
     assertThat(isExpiredAfter(call, /* pingTimeoutCount= */ 0, /* seconds= */ 33)).isTrue();
     // This is within the grace period of 64 s, but after the call's timeout.
     assertThat(isExpiredAfter(call, /* pingTimeoutCount= */ 1, /* seconds= */ 61)).isTrue();
+  }
+
+  @Test
+  void renewalOvertakesABacklogOfEnqueues() throws Exception {
+    int enqueueCount = 48;
+    AtomicInteger arrivalCount = new AtomicInteger();
+    CompletableFuture<Integer> renewalIndex = new CompletableFuture<>();
+    server.setHandler(
+        Request.OperationCase.ENQUEUE,
+        request -> {
+          arrivalCount.incrementAndGet();
+          return Response.newBuilder().setEnqueue(EnqueueResponse.getDefaultInstance());
+        });
+    server.setHandler(
+        Request.OperationCase.RENEW,
+        request -> {
+          renewalIndex.complete(arrivalCount.get());
+          return FakeServer.createFailure(FailureCode.FENCED);
+        });
+    Request.Builder enqueue = Request.newBuilder();
+    enqueue
+        .getEnqueueBuilder()
+        .addMessagesBuilder()
+        .setBody(ByteString.copyFrom(new byte[1 << 20]));
+    Request.Builder renewal = Request.newBuilder();
+    renewal.getRenewBuilder().setKey("key");
+    ExchangeClient client = createClient().getExchangeClient();
+    client.send(enqueue.build()).get();
+
+    // From the event loop, all of the calls start before the first has been written.
+    client
+        .getEventLoop()
+        .execute(
+            () -> {
+              for (int count = 0; count < enqueueCount; count++) {
+                client.send(enqueue.build(), reply -> {});
+              }
+              client.send(renewal.build(), reply -> {});
+            });
+
+    assertThat(renewalIndex.get()).isLessThan(enqueueCount);
   }
 
   @Test
