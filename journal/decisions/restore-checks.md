@@ -15,7 +15,7 @@ Models that tested the operator's tools found nine bugs. Most were a field that 
 - A restore keeps each kept field of the format, which the test first sets.
 - After a conversion of a random bucket, the kept fields of each row are those of an original row.
 
-It cannot tell that a new number is a time on the root's clock, so its message asks for that. Its first run stopped at such a field, `OpenPurge.end_clock_ms`, which was minutes old. After a change of layout it would have lasted for the bucket's whole age.
+It cannot tell that a new number is a time on the root's clock, so its message asks for that. Its first run stopped at such a field, `OpenPurge.end_clock_ms`, which was minutes old. The conversion now keeps its remaining time. Its reader, written meanwhile, also tolerates a clock that has gone back.
 
 An option on each field in the schema was rejected. The stored messages include public ones, whose schema should not describe a restore.
 
@@ -23,3 +23,5 @@ An option on each field in the schema was rejected. The stored messages include 
 
 `OperatorChainTest` draws four steps from a restore to another layout or shard count, a recovery, a lost root, a lost endpoint and roots that go back. Servers run between some of them.
 A run that saw only restores must finish, with each task done once. One that had work left at a recovery must fail, or be absent after a loss. A new run must finish.
+
+Searches of 100 and 90 seeds found only three mistakes of the test itself. With the restore of 0.5.0, 8 of the 12 default seeds fail.
