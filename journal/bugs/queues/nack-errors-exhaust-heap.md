@@ -9,6 +9,9 @@
 **Fix.** A nack with an error above 128 bytes reserves that size for each receipt, from an eighth of the state budget, until its commit. The same bytes count against the root's next commit.
 Under memory pressure it is also refused while its root is flushing more than 1 MiB. Refusing it whenever the server is full would not do: only nacks may be able to free the deliveries that fill it.
 
-**Test.** `NackMemoryTest`. Before, the roots reached 40 MB with a budget of 8 MiB.
+Tasks had the same bug, and ended two of three real servers in each layout. Their nack sends a command with the error to each key, so the frontend reserves those bytes from a pool of its own until the request ends.
+With one pool for both, a nack of tasks and plain messages could refuse itself.
+
+**Test.** `NackMemoryTest`. Before, the roots reached 40 MB with a budget of 8 MiB, and 56 MB for tasks.
 
 **Cost.** Such a nack can get `OVERLOADED`, which clients retry. Other commands pay three comparisons of their type.

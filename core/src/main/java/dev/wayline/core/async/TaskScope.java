@@ -20,6 +20,10 @@ public final class TaskScope {
   private final Consumer<RuntimeException> onException;
   private final Set<Runnable> closeListeners = new LinkedHashSet<>(0);
   private final Queue<Runnable> deferredActions = new ArrayDeque<>(2);
+
+  /** The newest timer that is pending. Each retains its task, and with it the root. */
+  private @Nullable Timer lastTimer;
+
   private int taskDepth;
   private boolean isClosed;
 
@@ -37,6 +41,9 @@ public final class TaskScope {
     List.copyOf(closeListeners).forEach(Runnable::run);
     // A cancelled poll keeps its scope until the other server has answered.
     closeListeners.clear();
+    while (lastTimer != null) {
+      lastTimer.cancel();
+    }
   }
 
   /** Runs {@code listener} when the scope closes, unless the result is cancelled before. */
@@ -109,7 +116,49 @@ public final class TaskScope {
   }
 
   public Cancellable scheduleTask(long delayMillis, Runnable task) {
-    return loop.schedule(delayMillis, () -> runTask(task));
+    return isClosed ? Cancellable.NONE : new Timer(delayMillis, task);
+  }
+
+  /** A node of the list of pending timers, so that its removal needs no lookup. */
+  private final class Timer implements Runnable, Cancellable {
+    private final Runnable task;
+    private final Cancellable handle;
+    private @Nullable Timer previous = lastTimer;
+    private @Nullable Timer next;
+
+    Timer(long delayMillis, Runnable task) {
+      this.task = task;
+      handle = loop.schedule(delayMillis, this);
+      if (previous != null) {
+        previous.next = this;
+      }
+      lastTimer = this;
+    }
+
+    @Override
+    public void run() {
+      unlink();
+      runTask(task);
+    }
+
+    @Override
+    public void cancel() {
+      unlink();
+      handle.cancel();
+    }
+
+    private void unlink() {
+      if (previous != null) {
+        previous.next = next;
+      }
+      if (next != null) {
+        next.previous = previous;
+      } else if (equals(lastTimer)) {
+        lastTimer = previous;
+      }
+      previous = null;
+      next = null;
+    }
   }
 
   private final class Poll<T> implements Cancellable {

@@ -175,11 +175,27 @@ final class ClientRequest implements Cancellable {
 
   /** Reserves memory until the attempt ends, or else fails the attempt. Call it at most once. */
   boolean tryReserveListing(long byteCount) {
-    responseMemory = storage.stateMemory().getListingPool().openReservation();
-    boolean isReserved = responseMemory.tryGrowTo(byteCount, /* maxFraction= */ 0.5);
+    return tryReserve(
+        storage.stateMemory().getListingPool(), byteCount, /* maxFraction= */ 0.5, "listings");
+  }
+
+  /** As {@link #tryReserveListing}. A nack that exceeds the pool is admitted alone. */
+  boolean tryReserveTaskErrors(long byteCount) {
+    MemoryPool pool = storage.stateMemory().getTaskErrorPool();
+    return tryReserve(
+        pool,
+        Math.min(byteCount, pool.getCapacityBytes()),
+        /* maxFraction= */ 1,
+        "nacks with long errors");
+  }
+
+  private boolean tryReserve(MemoryPool pool, long byteCount, double maxFraction, String subject) {
+    responseMemory = pool.openReservation();
+    boolean isReserved = responseMemory.tryGrowTo(byteCount, maxFraction);
     if (!isReserved) {
       sendFailure(
-          Failures.create(FailureCode.OVERLOADED, "Too many listings are in progress; retry"));
+          Failures.create(
+              FailureCode.OVERLOADED, "Too many " + subject + " are in progress; retry"));
     }
     return isReserved;
   }

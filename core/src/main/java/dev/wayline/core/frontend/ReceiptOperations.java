@@ -14,6 +14,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -111,6 +112,10 @@ final class ReceiptOperations {
       nack.setReason(reason);
       release.setReason(reason);
     }
+    long errorBytes = countTaskErrorBytes(request, reason);
+    if (errorBytes > 0 && !clientRequest.tryReserveTaskErrors(errorBytes)) {
+      return;
+    }
     Operation operation =
         new Operation(
             settle -> Command.newBuilder().setNack(settle.mergeFrom(nack.build())),
@@ -122,6 +127,18 @@ final class ReceiptOperations {
         operation,
         null,
         Response.Builder::setNack);
+  }
+
+  /** Each task's command has a copy of the error. A partition admits that of plain messages. */
+  private static long countTaskErrorBytes(NackRequest request, NackReason reason) {
+    if (reason.getSerializedSize() <= StateMemory.MAX_UNRESERVED_ERROR_BYTES) {
+      return 0;
+    }
+    return reason.getSerializedSize()
+        * request.getReceiptsList().stream()
+            .map(text -> Receipts.decodeReceipt(request.getQueue(), text))
+            .filter(receipt -> receipt != null && !receipt.getKey().isEmpty())
+            .count();
   }
 
   void extendVisibility(ClientRequest clientRequest, ExtendRequest request) {

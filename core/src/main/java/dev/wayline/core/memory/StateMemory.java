@@ -13,6 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * several full ones. Thread-safe. See journal/decisions/full-server.md.
  */
 public final class StateMemory {
+  /** A delivery's own reservation covers a nack's error of this size. */
+  public static final int MAX_UNRESERVED_ERROR_BYTES = 128;
+
   private static final int RECORD_BYTES = 48;
 
   /** About one root with its partition or key. */
@@ -40,6 +43,7 @@ public final class StateMemory {
   private final MemoryPool followUpPool;
   private final MemoryPool listingPool;
   private final MemoryPool relayPool;
+  private final MemoryPool taskErrorPool;
   private final LoadLimit loadLimit;
   private final TenantUsage tenants;
   private final TenantUsage stagedBytes;
@@ -57,6 +61,7 @@ public final class StateMemory {
     this.followUpPool = new MemoryPool(budgetBytes / 256 + 1);
     this.listingPool = new MemoryPool(Math.max(budgetBytes / 4, 4L * Limits.MAX_BATCH_BYTES));
     this.relayPool = new MemoryPool(Math.max(budgetBytes / 8, Limits.MAX_BATCH_BYTES));
+    this.taskErrorPool = new MemoryPool(budgetBytes / 16);
     this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
     // No flush frees a staged value, and each renewal of its lease copies it several times.
@@ -120,6 +125,11 @@ public final class StateMemory {
   /** Returns the pool of the follow-ups and moved messages that outboxes are sending. */
   public MemoryPool getRelayPool() {
     return relayPool;
+  }
+
+  /** Returns the pool of the errors that a frontend's nacks send to each task's key. */
+  public MemoryPool getTaskErrorPool() {
+    return taskErrorPool;
   }
 
   public LoadLimit getLoadLimit() {

@@ -44,7 +44,13 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   private final CommitLoop commits;
 
   private @Nullable Root root;
+
+  /**
+   * The next load inherits from it. Its account is closed, so it counts as {@code discardedBytes}.
+   */
   private @Nullable Root discardedRoot;
+
+  private long discardedBytes;
   private Phase phase = Phase.LOADING;
   private Cancellable load = Cancellable.NONE;
   private @Nullable Cancellable retirementTimer;
@@ -244,7 +250,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
   public void awaitMemory(long neededBytes) {
     storage.counters().incrementCounter(Counter.DEFERRED_ROOTS);
     discardRoot();
-    discardedRoot = null;
+    dropDiscardedRoot();
     if (id.isSingleKey()) {
       // Other keys leave memory as soon as their calls have ended.
       reloadAfterBackoff();
@@ -315,7 +321,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     if (loaded.getScope().isClosed()) {
       return;
     }
-    discardedRoot = null;
+    dropDiscardedRoot();
     // Only the state machines know the memory that batches of deliveries reserve.
     if (!storage.hasMemoryFor(id, 0)) {
       yieldMemory();
@@ -411,6 +417,11 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     }
     isReloadRequested = false;
     if (root != null) {
+      dropDiscardedRoot();
+      discardedBytes = phase == Phase.CLOSED ? 0 : root.getMemory().getBytes();
+      if (discardedBytes != 0) {
+        storage.stateMemory().addBytes(discardedBytes);
+      }
       root.close();
       if (id.mayHavePartitions()) {
         // The present task may still use the rows.
@@ -422,6 +433,14 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     openCalls.copyCalls().forEach(call -> call.markReturned(true));
   }
 
+  private void dropDiscardedRoot() {
+    discardedRoot = null;
+    if (discardedBytes != 0) {
+      storage.stateMemory().addBytes(-discardedBytes);
+      discardedBytes = 0;
+    }
+  }
+
   private void close() {
     phase = Phase.CLOSED;
     eviction.cancel();
@@ -430,7 +449,7 @@ final class RootCache implements Root.Writer, EvictionTimer.CachedRoot, CommitLo
     }
     endMemoryWait();
     discardRoot();
-    discardedRoot = null;
+    dropDiscardedRoot();
     onClosed.accept(this, openCalls.copyCalls());
   }
 }

@@ -40,9 +40,6 @@ public final class RootHost {
   /** Each run of an enqueue becomes a row, however few bytes it has. */
   private static final int ROW_OVERHEAD_BYTES = 600;
 
-  /** A delivery's own reservation covers an error of this size. */
-  private static final int MAX_UNRESERVED_ERROR_BYTES = 128;
-
   private static final long MAX_UNFLUSHED_BYTES = 1 << 20;
 
   private final Storage storage;
@@ -257,7 +254,7 @@ public final class RootHost {
   /** Returns what a nack's long error adds to the rows of its messages, or else 0. */
   private static int getErrorBytes(Command command) {
     int byteCount = command.hasNack() ? command.getNack().getReason().getSerializedSize() : 0;
-    return byteCount > MAX_UNRESERVED_ERROR_BYTES
+    return byteCount > StateMemory.MAX_UNRESERVED_ERROR_BYTES
         ? byteCount * command.getNack().getReceiptsCount()
         : 0;
   }

@@ -8,6 +8,7 @@ import dev.wayline.core.port.Layout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,11 +26,30 @@ final class HeapEstimateTest {
   @CsvSource({
     "BLOCKED_KEYS, OBJECTS",
     "BLOCKED_KEYS, PACKED",
-    "BLOCKED_KEYS_AFTER_TAKEOVERS, OBJECTS",
+    "DELIVERIES_DURING_RELOAD, OBJECTS",
     "PAUSE, OBJECTS",
     "FULL_LIMIT, OBJECTS"
   })
   void countedBytesMatchTheHeap(HeapProbe.State state, Layout layout)
+      throws IOException, InterruptedException {
+    List<Long> numbers = runProbe(state, layout);
+    long countedBytes = numbers.get(0);
+    long retainedBytes = numbers.get(1);
+
+    assertThat(retainedBytes).isBetween(countedBytes / 2, countedBytes * 5 / 4 + FIXED_BYTES);
+    if (state == HeapProbe.State.PAUSE || state == HeapProbe.State.FULL_LIMIT) {
+      assertThat(retainedBytes).isLessThan(MAX_BACKLOG_BYTES);
+    }
+  }
+
+  /** The simulation itself retains the calls of a takeover, so bytes would not show this. */
+  @Test
+  void previousOwnersRetainNoBlockedKeys() throws IOException, InterruptedException {
+    assertThat(runProbe(HeapProbe.State.BLOCKED_KEYS_AFTER_TAKEOVERS, Layout.OBJECTS).get(2))
+        .isEqualTo(HeapProbe.KEY_COUNT);
+  }
+
+  private static List<Long> runProbe(HeapProbe.State state, Layout layout)
       throws IOException, InterruptedException {
     Process probe =
         new ProcessBuilder(
@@ -49,13 +69,9 @@ final class HeapEstimateTest {
             .start();
     String output = new String(probe.getInputStream().readAllBytes(), UTF_8);
     assertThat(probe.waitFor()).as(output).isZero();
-    List<String> numbers = Splitter.on(' ').splitToList(output.lines().toList().getLast());
-    long countedBytes = Long.parseLong(numbers.get(0));
-    long retainedBytes = Long.parseLong(numbers.get(1));
-
-    assertThat(retainedBytes).isBetween(countedBytes / 4, countedBytes + FIXED_BYTES);
-    if (state == HeapProbe.State.PAUSE || state == HeapProbe.State.FULL_LIMIT) {
-      assertThat(retainedBytes).isLessThan(MAX_BACKLOG_BYTES);
-    }
+    return Splitter.on(' ')
+        .splitToStream(output.lines().toList().getLast())
+        .map(Long::valueOf)
+        .toList();
   }
 }

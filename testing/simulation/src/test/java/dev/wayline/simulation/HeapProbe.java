@@ -5,26 +5,48 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static dev.wayline.simulation.UnrecordedCalls.sendUnrecorded;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.EnqueueRequest;
 import dev.wayline.api.v1.GetClusterStatusRequest;
+import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.PauseQueueRequest;
+import dev.wayline.api.v1.PurgeQueueRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
+import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.metrics.Counters.Counter;
+import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.QueueEntry;
+import dev.wayline.core.queue.storage.KeySubqueues;
+import dev.wayline.core.table.ResidentRow;
+import dev.wayline.simulator.model.Body;
+import dev.wayline.simulator.model.ObjectSummary;
+import dev.wayline.simulator.model.StoreRequest;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
- * Brings simulated servers into a state, and prints the bytes that they count and those that their
- * end frees. It needs a JVM of its own, whose explicit collections are complete.
+ * Brings simulated servers into a state, and prints the bytes that they count, those that their end
+ * frees, and the number of keys with open subqueues in the heap. It needs a JVM of its own, whose
+ * explicit collections are complete.
  */
 final class HeapProbe {
-  private static final int KEY_COUNT = 4000;
+  static final int KEY_COUNT = 4000;
+
+  private static final int DELIVERY_COUNT = 20_000;
   private static final int TASK_COUNT = 1500;
   private static final int WORKER_COUNT = 10;
+
+  /** The simulation keeps each request until its deadline. */
+  private static final long SETTLE_MILLIS = 100_000;
 
   /** Outlasts every timer of a server, each of which retains it. */
   private static final long TIMER_DRAIN_MILLIS = 48 * 3_600_000L;
@@ -35,6 +57,7 @@ final class HeapProbe {
   enum State {
     BLOCKED_KEYS,
     BLOCKED_KEYS_AFTER_TAKEOVERS,
+    DELIVERIES_DURING_RELOAD,
     PAUSE,
     FULL_LIMIT
   }
@@ -45,14 +68,25 @@ final class HeapProbe {
   }
 
   /** Takes the names of a {@link State} and a layout. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws JMException {
     HeapProbe probe = new HeapProbe(Layout.valueOf(arguments[1]));
     probe.enterState(State.valueOf(arguments[0]));
     long countedBytes = probe.sumCountedBytes();
+    long keyCount = countInstances(KeySubqueues.class);
     long usedBytes = measureHeapBytes();
+    if (keyCount > 0) {
+      // The simulation's record of an open watch retains its server.
+      probe
+          .script
+          .clients
+          .createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE))
+          .awaitSuccess();
+      probe.script.scheduler.runForMillis(1000);
+    }
     probe.replaceServers();
+    assertThat(countInstances(ResidentRow.class)).as("rows of the previous servers").isZero();
     try {
-      System.out.println(countedBytes + " " + (usedBytes - measureHeapBytes()));
+      System.out.println(countedBytes + " " + (usedBytes - measureHeapBytes()) + " " + keyCount);
     } finally {
       Reference.reachabilityFence(probe);
     }
@@ -60,7 +94,10 @@ final class HeapProbe {
 
   private void enterState(State state) {
     switch (state) {
-      case BLOCKED_KEYS -> blockKeys();
+      case BLOCKED_KEYS -> {
+        blockKeys();
+        script.scheduler.runForMillis(SETTLE_MILLIS);
+      }
       case BLOCKED_KEYS_AFTER_TAKEOVERS -> {
         blockKeys();
         for (ServerProcess server : script.cluster.getProcesses()) {
@@ -70,7 +107,9 @@ final class HeapProbe {
           script.scheduler.runForMillis(4000);
           script.getStatistics();
         }
+        script.scheduler.runForMillis(10_000);
       }
+      case DELIVERIES_DURING_RELOAD -> stallReload();
       case PAUSE -> {
         script.configureQueue(QueueSettings.newBuilder());
         var pause = PauseQueueRequest.newBuilder().setQueue(QUEUE).setReason("maintenance");
@@ -96,6 +135,35 @@ final class HeapProbe {
     assertThat(script.getStatistics().getBlockedCount()).isEqualTo(KEY_COUNT);
   }
 
+  /** The partition loses a CAS, and cannot read its root again. */
+  private void stallReload() {
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(DELIVERY_COUNT));
+    for (int count = 0; count < DELIVERY_COUNT; count += 1000) {
+      script.enqueueMessages(Collections.nCopies(1000, ""));
+      List<Delivery> batch = script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(1000));
+      // This gives each other message a row.
+      script
+          .createAck(QUEUE, Lists.transform(Lists.partition(batch, 50), List::getFirst))
+          .awaitSuccess();
+    }
+    script.scheduler.runForMillis(SETTLE_MILLIS);
+    QueueEntry queue = QueueEntry.newBuilder().setName(QUEUE).setPartitionCount(1).build();
+    String name =
+        ObjectNames.getRootName(QueueRoutes.of(script.cluster.getFormat(), queue).getRoot(0));
+    byte[] body = script.cluster.getStore().readObject(name);
+    script
+        .cluster
+        .getStore()
+        .restoreObject(new ObjectSummary(name, body.length, "rewritten", 0), Body.of(body), 0);
+    script.cluster.setStoreRequestFilter(
+        (_, request) -> !(request instanceof StoreRequest.Get && request.names().contains(name)));
+    long conflictCount = script.cluster.sumCounter(Counter.CAS_CONFLICTS);
+    script.startUnrecorded(
+        Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(QUEUE)), _ -> {});
+    script.measureMillisUntil(
+        () -> script.cluster.sumCounter(Counter.CAS_CONFLICTS) > conflictCount);
+  }
+
   private void enqueueForWaitingWorkers() {
     IntStream.range(0, WORKER_COUNT).forEach(_ -> pollQueue());
     script.scheduler.runForMillis(2000);
@@ -107,8 +175,7 @@ final class HeapProbe {
           .setBody(script.clients.createPayload(4000));
       assertThat(sendUnrecorded(script, enqueue).hasEnqueue()).isTrue();
     }
-    // The simulation keeps each request until its deadline.
-    script.scheduler.runForMillis(100_000);
+    script.scheduler.runForMillis(SETTLE_MILLIS);
   }
 
   private void pollQueue() {
@@ -133,6 +200,24 @@ final class HeapProbe {
     script.cluster.killAllServers();
     script.scheduler.runForMillis(TIMER_DRAIN_MILLIS);
     script.cluster.startAllServers();
+  }
+
+  private static long countInstances(Class<?> type) throws JMException {
+    String histogram =
+        (String)
+            ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                    new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                    "gcClassHistogram",
+                    new Object[] {new String[0]},
+                    new String[] {String[].class.getName()});
+    // The columns are the rank, the instance count, the byte count and the name.
+    return histogram
+        .lines()
+        .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+        .filter(columns -> columns.contains(type.getName()))
+        .mapToLong(columns -> Long.parseLong(columns.get(1)))
+        .sum();
   }
 
   private static long measureHeapBytes() {

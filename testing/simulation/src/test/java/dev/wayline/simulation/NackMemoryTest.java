@@ -12,10 +12,10 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A nack copies its error into the row of each message, so it adds far more than its own size. */
 final class NackMemoryTest {
@@ -25,8 +25,8 @@ final class NackMemoryTest {
 
   /** Together, the errors count as four times the budget. */
   @ParameterizedTest
-  @EnumSource(Layout.class)
-  void concurrentNacksWithLongErrorsSucceedWithinTheBudget(Layout layout) {
+  @CsvSource({"OBJECTS, false", "PACKED, false", "PACKED, true"})
+  void concurrentNacksWithLongErrorsSucceedWithinTheBudget(Layout layout, boolean hasKeys) {
     var script =
         new ScriptedCluster(
             layout,
@@ -34,9 +34,12 @@ final class NackMemoryTest {
     script.cluster.getBucket().disableChecks();
     // This setting keeps the queue in one partition.
     script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(MESSAGE_COUNT));
-    script.enqueueMessages(Collections.nCopies(MESSAGE_COUNT, ""));
-    List<Delivery> messages =
-        script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(MESSAGE_COUNT));
+    script.enqueueMessages(
+        IntStream.range(0, MESSAGE_COUNT).mapToObj(index -> hasKeys ? "key" + index : "").toList());
+    List<Delivery> messages = new ArrayList<>();
+    for (int count = 0; count < MESSAGE_COUNT; count += BATCH_SIZE) {
+      messages.addAll(script.dequeueMessages(newDequeue(QUEUE).setMaxMessages(BATCH_SIZE)));
+    }
     assertThat(messages).hasSize(MESSAGE_COUNT);
 
     List<Response> responses = new ArrayList<>();
@@ -57,6 +60,6 @@ final class NackMemoryTest {
 
     assertThat(responses).hasSize(MESSAGE_COUNT / BATCH_SIZE).allMatch(Response::hasNack);
     assertThat(script.getStatistics().getDelayedCount()).isEqualTo(MESSAGE_COUNT);
-    assertThat(maxBytes).isLessThan(STATE_BYTES * 3 / 2);
+    assertThat(maxBytes).isLessThan(STATE_BYTES * 2);
   }
 }

@@ -64,7 +64,10 @@ public final class BlockedTasks {
   /** A queue's charge for a key's row, and for the open subqueues and the poll of such a key. */
   private static final long ROW_CHARGE_BYTES = 700;
 
-  private static final long OPEN_CHARGE_BYTES = 2300;
+  private static final long OPEN_CHARGE_BYTES = 3300;
+
+  /** The call of a key's poll, here and on the key's owner. */
+  private static final long POLL_MEMORY_BYTES = 1000;
 
   /** No deferred key is checked while this many others of its priority are. */
   private static final int MAX_CHECK_COUNT = 2048;
@@ -567,7 +570,7 @@ public final class BlockedTasks {
     }
     BlockedKey stored = requireNonNullElse(key.closedSubqueues, BlockedKey.getDefaultInstance());
     key.closedSubqueues = null;
-    chargeQueue(OPEN_CHARGE_BYTES);
+    countOpenKey(1);
     waitingKeys.add(key);
     key.subqueues =
         new KeySubqueues(
@@ -587,7 +590,7 @@ public final class BlockedTasks {
     key.getSubqueues().close();
     key.subqueues = null;
     waitingKeys.remove(key);
-    chargeQueue(-OPEN_CHARGE_BYTES);
+    countOpenKey(-1);
   }
 
   private void removeSubqueues(BusyKey key) {
@@ -605,6 +608,11 @@ public final class BlockedTasks {
   private void countKey(BusyKey key, int sign) {
     keyCount += sign;
     chargeQueue(sign * (ROW_CHARGE_BYTES + key.name.length()));
+  }
+
+  private void countOpenKey(int sign) {
+    partition.root.getMemory().addBytes(sign * POLL_MEMORY_BYTES);
+    chargeQueue(sign * OPEN_CHARGE_BYTES);
   }
 
   private void chargeQueue(long byteCount) {
