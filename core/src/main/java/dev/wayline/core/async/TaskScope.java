@@ -115,6 +115,11 @@ public final class TaskScope {
     loop.execute(() -> runTask(task));
   }
 
+  /** As {@link #executeTask}, but also after the scope has closed. It may only drop references. */
+  public void executeCleanup(Runnable cleanup) {
+    loop.execute(cleanup);
+  }
+
   public Cancellable scheduleTask(long delayMillis, Runnable task) {
     return isClosed ? Cancellable.NONE : new Timer(delayMillis, task);
   }

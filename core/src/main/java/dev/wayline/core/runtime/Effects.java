@@ -253,6 +253,11 @@ public final class Effects {
     scope.executeTask(task);
   }
 
+  /** See {@link TaskScope#executeCleanup}. */
+  public void executeCleanup(Runnable cleanup) {
+    scope.executeCleanup(cleanup);
+  }
+
   public Cancellable scheduleTask(long delayMillis, Runnable task) {
     return scope.scheduleTask(delayMillis, task);
   }

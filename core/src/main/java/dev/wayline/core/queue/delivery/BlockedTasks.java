@@ -396,7 +396,7 @@ public final class BlockedTasks {
   /** Frees the keys once the present task has ended, since a closed root is not counted. */
   public void onRootClosed() {
     if (keyCount > 0) {
-      partition.root.getStorage().loop().execute(this::releaseKeys);
+      partition.effects.executeCleanup(this::releaseKeys);
     }
   }
 
