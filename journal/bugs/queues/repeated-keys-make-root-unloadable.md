@@ -33,6 +33,9 @@ The first test set `partitions` to 1, which is only a minimum; `max_in_flight` k
 **Test.** `BlockedKeyMemoryTest`. Five of its six cases failed before, in both layouts; the sixth guards the fairness. `BlockedPriorityTest.unblockedTasksFollowAHigherPriorityOnAFullServer` was an expected failure.
 
 Real servers of 0.5.0 wrote such a bucket in each layout, with heaps of 256 MiB. On the same heap the fixed servers purged a copy in about a second, drained another, and read all 640 unrelated states.
+That drain began at about 20 tasks a second for half a minute in `packed`, probably because each key's first task needed a read of its own.
+
+With heaps of 4,900 MiB, in `packed`, 2 million keys with five tasks each drained completely in one run. It had stopped after 1.19 million tasks before.
 
 **Cost.** A task with its own key pays a few comparisons of integers for each dequeue. A queue can have about 11,000 keys with blocked tasks on a server for each 256 MiB of heap. Beyond that its dequeues get `OVERLOADED`
 until some keys are released, and tasks behind them wait. While keys are deferred, `blocked_count` includes their tasks, a listing shows them as both ready and blocked, and a dequeue that finds nothing gets `UNAVAILABLE`.
