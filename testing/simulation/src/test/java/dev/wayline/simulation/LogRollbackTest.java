@@ -106,7 +106,7 @@ final class LogRollbackTest {
   /** Repeats {@code commit} until it causes the store's only write. Returns the time before it. */
   private long findLoneWrite(String namePart, Runnable commit) {
     for (int count = 0; count < MAX_ATTEMPT_COUNT; count++) {
-      script.scheduler.runForMillis(10 * count);
+      script.scheduler.runForMillis(10L * count);
       long backupMicros = script.scheduler.getMicros();
       writtenNames.clear();
       commit.run();
