@@ -151,6 +151,17 @@ class MemoryTest {
   }
 
   @Test
+  void largeUrgentResponsesLeaveMemoryForRefusals() throws Exception {
+    MemoryPool pool = server.memory.responses();
+    MemoryPool.Reservation otherResponses = pool.openReservation();
+    otherResponses.addBytes(pool.getCapacityBytes() * 9 / 10);
+    clients.add(otherResponses::releaseAll);
+    respondWithDelivery(200_000);
+
+    assertThat(getOutcomes(sendBatch(List.of(RENEW)))).containsExactly("OUTCOME_UNKNOWN");
+  }
+
+  @Test
   void clientsThatDoNotReadAreBoundedAndLoseTheirMemory() throws Exception {
     respondWithDelivery(8 << 20);
     for (int index = 0; index < 40; index++) {

@@ -49,6 +49,9 @@ public final class Gateway {
 
   private static final double LARGE_RESPONSE_FRACTION = 0.8;
 
+  /** Leaves space for the refusals, since a full pool closes every connection with a backlog. */
+  private static final double URGENT_RESPONSE_FRACTION = 0.9;
+
   private final Loop loop;
   private final Service service;
   private final DoubleSupplier shedFraction;
@@ -351,7 +354,7 @@ public final class Gateway {
               .responses()
               .hasSpace(
                   Math.min(byteCount, memory.responses().getCapacityBytes() / 2),
-                  operation.isUrgent() ? 1 : LARGE_RESPONSE_FRACTION)) {
+                  operation.isUrgent() ? URGENT_RESPONSE_FRACTION : LARGE_RESPONSE_FRACTION)) {
         return result;
       }
       Failure failure =
