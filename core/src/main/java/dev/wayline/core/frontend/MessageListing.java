@@ -1,10 +1,10 @@
 package dev.wayline.core.frontend;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.wayline.core.queue.admin.ListingRules.MAX_PAGE_BYTES;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import com.google.common.io.BaseEncoding;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.ListMessagesRequest;
@@ -14,6 +14,7 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.MessageFilter;
 import dev.wayline.core.proto.MessagePage;
@@ -34,12 +35,6 @@ import java.util.stream.IntStream;
  */
 final class MessageListing {
   private static final int DEFAULT_PAGE_SIZE = 100;
-
-  /** With the first row, which may exceed it, a page fits gRPC's default limit of 4 MiB. */
-  private static final int MAX_PAGE_BYTES = 2 << 20;
-
-  /** Twice the longest token of 256 partitions. Each partition is sent the token's filter. */
-  private static final int MAX_TOKEN_LENGTH = 8192;
 
   /** A page that is still empty after this many steps is returned as it is. */
   private static final int MAX_STEP_COUNT = 3;
@@ -129,9 +124,9 @@ final class MessageListing {
     if (text.isEmpty()) {
       return MessagePageToken.newBuilder().setQueue(queueHash).setFilter(filter);
     }
-    Validation.checkSize("length of page_token", text.length(), MAX_TOKEN_LENGTH);
+    Validation.checkSize("length of page_token", text.length(), MessagePageTokens.MAX_LENGTH);
     try {
-      MessagePageToken token = MessagePageToken.parseFrom(BaseEncoding.base64Url().decode(text));
+      MessagePageToken token = MessagePageTokens.parseToken(text);
       checkArgument(
           token.getQueue() == queueHash
               && token.getFilter().toBuilder()
@@ -139,6 +134,7 @@ final class MessageListing {
                   .clearSelectsArrivals()
                   .build()
                   .equals(filter)
+              && token.getFilter().getLastSequencesCount() <= ShardMap.MAX_SHARD_COUNT
               && token.getPartition() >= 0);
       return token.toBuilder();
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
@@ -212,7 +208,7 @@ final class MessageListing {
       if (messagesById.isEmpty() && !token.hasStart() && ++stepCount < MAX_STEP_COUNT) {
         estimateCounts();
       } else {
-        sendPage(BaseEncoding.base64Url().omitPadding().encode(token.build().toByteArray()));
+        sendPage(MessagePageTokens.formatToken(token.build()));
       }
     } else if (token.getHasMoves()
         && ListingRules.mayMove(token.getFilter().getState())

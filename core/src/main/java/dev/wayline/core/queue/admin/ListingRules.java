@@ -31,6 +31,9 @@ public final class ListingRules {
   private static final int MAX_ROW_BYTES =
       EnqueuedBatches.MAX_BATCH_BYTES + Limits.MAX_MESSAGE_BYTES;
 
+  /** With the first row, which may exceed it, a page fits gRPC's default limit of 4 MiB. */
+  public static final int MAX_PAGE_BYTES = 2 << 20;
+
   private ListingRules() {}
 
   /**

@@ -108,11 +108,23 @@ public final class PartitionListing {
     this.callback = callback;
     request = call.getCommand().getListMessages();
     filter = request.getFilter();
-    maxReadBytes = request.getMaxBytes() + (filter.getKey().isEmpty() ? 0L : KEY_SEARCH_BYTES);
+    maxReadBytes = request.getMaxBytes() + (filter.getKey().isEmpty() ? 0L : computeSearchBytes());
     subqueuePrefix = partition.getSubqueuePrefix();
     startKey = subqueuePrefix.withBytes(request.getStart().getRow());
     startWallMillis = partition.getClusterTimeMillis();
     scanEndMillis = root.getMonotonicMillis() + MAX_SCAN_MILLIS;
+  }
+
+  /**
+   * The reads of a page divide its {@code max_bytes}. Those after the first divide a part of the
+   * pool in the same way, so that a lone listing fits, however many partitions it reads.
+   */
+  private long computeSearchBytes() {
+    long sharedBytes = root.getStateMemory().getListingPool().getCapacityBytes() / 8;
+    return request.getMustAdvance()
+        ? KEY_SEARCH_BYTES
+        : Math.min(
+            KEY_SEARCH_BYTES, sharedBytes * request.getMaxBytes() / ListingRules.MAX_PAGE_BYTES);
   }
 
   public void start() {
