@@ -43,6 +43,9 @@ public final class CatalogMachine implements StateMachine {
       ImmutableList.of(RowKind.QUEUE, RowKind.DELETED_QUEUE, RowKind.ROOT_QUEUE);
   private static final int SCAN_BYTES = 128 << 10;
 
+  /** The objects of a decoded entry. */
+  private static final long ENTRY_OVERHEAD_BYTES = 400;
+
   private final Root root;
   private final CommandSender sender;
   private final LimitMachine limits;
@@ -299,7 +302,16 @@ public final class CatalogMachine implements StateMachine {
         .readPaged(
             reader -> reader.scanRows(start, end, SCAN_BYTES),
             page -> {
-              for (Row row : page.rows()) {
+              List<Row> rows = page.rows();
+              long memoryBytes =
+                  rows.stream()
+                      .limit(PAGE_SIZE - reply.getQueuesCount())
+                      .mapToLong(row -> ENTRY_OVERHEAD_BYTES + row.getEntry().getSerializedSize())
+                      .sum();
+              if (!call.tryReserveListing(root.getStateMemory().getListingPool(), memoryBytes)) {
+                return;
+              }
+              for (Row row : rows) {
                 QueueEntry queue = row.getEntry().getQueue();
                 if (reply.getQueuesCount() == PAGE_SIZE) {
                   confirmReply(call, reply.setNextPageToken(queue.getName()));

@@ -14,6 +14,9 @@ import java.util.Set;
 
 /** The public operations on shared limits. */
 final class LimitOperations {
+  private static final long MAX_LISTING_BYTES =
+      Limits.MAX_LIMIT_COUNT * (Limits.MAX_QUEUES_PER_LIMIT + 1L) * Limits.MAX_NAME_BYTES;
+
   private LimitOperations() {}
 
   static void putLimit(ClientRequest clientRequest, PutLimitRequest request) {
@@ -38,6 +41,9 @@ final class LimitOperations {
 
   static void listLimits(ClientRequest clientRequest) {
     clientRequest.requireLevel4("limits");
+    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
+      return;
+    }
     clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListLimits(Command.Empty.getDefaultInstance()),

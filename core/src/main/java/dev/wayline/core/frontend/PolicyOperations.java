@@ -10,6 +10,8 @@ import dev.wayline.core.proto.Command;
 
 /** The public operations on key policies. */
 final class PolicyOperations {
+  private static final long MAX_LISTING_BYTES =
+      (long) Limits.MAX_KEY_POLICY_COUNT * Limits.MAX_KEY_BYTES;
 
   private PolicyOperations() {}
 
@@ -42,6 +44,9 @@ final class PolicyOperations {
   }
 
   static void listPolicies(ClientRequest clientRequest) {
+    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
+      return;
+    }
     clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListKeyPolicies(Command.Empty.getDefaultInstance()),

@@ -14,6 +14,10 @@ import java.util.function.Supplier;
 
 /** The public operations on schedules. */
 final class ScheduleOperations {
+  private static final long MAX_LISTING_BYTES =
+      Limits.MAX_SCHEDULE_COUNT
+          * (Limits.MAX_SCHEDULE_BYTES + Limits.MAX_KEY_BYTES + 4L * Limits.MAX_NAME_BYTES);
+
   private ScheduleOperations() {}
 
   static void putSchedule(ClientRequest clientRequest, PutScheduleRequest request) {
@@ -82,6 +86,9 @@ final class ScheduleOperations {
 
   static void listSchedules(ClientRequest clientRequest) {
     clientRequest.requireLevel4("schedules");
+    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
+      return;
+    }
     clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListSchedules(Command.Empty.getDefaultInstance()),

@@ -154,7 +154,11 @@ public final class LimitMachine implements StateMachine {
             reply.addLimits(
                 account.stored.getLimit().toBuilder()
                     .setInFlightCount(account.isRate() ? 0 : allocator.countInFlight(name))));
-    root.confirmReply(call, reply.build());
+    Reply listing = reply.build();
+    if (call.tryReserveListing(
+        root.getStateMemory().getListingPool(), listing.getSerializedSize())) {
+      root.confirmReply(call, listing);
+    }
   }
 
   private void storeLimit(LimitAccount account) {

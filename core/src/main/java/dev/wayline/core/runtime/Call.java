@@ -326,6 +326,16 @@ public final class Call implements CallView {
     }
   }
 
+  /** As {@link #addReplyBytes}, but fails the call if the listing pool lacks the space. */
+  public boolean tryReserveListing(MemoryPool pool, long byteCount) {
+    if (!pool.hasSpace(byteCount, 1)) {
+      sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for listings");
+      return false;
+    }
+    addReplyBytes(pool, byteCount);
+    return true;
+  }
+
   /** Times the stages of a completion, which has just reached its root. */
   void startStageTimer(Counters counters) {
     if (command.hasComplete() && stageTimer == null) {

@@ -48,11 +48,15 @@ public final class ScheduleMachine implements StateMachine {
 
   private static final int MAX_SCHEDULES_PER_TICK = 100;
 
+  /** Above this size of uncommitted tasks, no backfill starts. */
+  private static final long MAX_UNCOMMITTED_BYTES = 2 << 20;
+
   private final Root root;
   private final QueueDirectory directory;
   private final Partitions outbox;
   private final Map<String, Schedule> schedulesByName = new HashMap<>();
   private final Set<String> namesInLookup = new HashSet<>();
+  private long uncommittedBytes;
   private boolean isTicking;
 
   public ScheduleMachine(Root root, QueueDirectory directory, Partitions outbox) {
@@ -71,8 +75,15 @@ public final class ScheduleMachine implements StateMachine {
       case DELETE_SCHEDULE ->
           applyOnce(call, command.getDeleteSchedule(), () -> deleteSchedule(command));
       case BACKFILL_SCHEDULE -> startBackfill(call);
-      default ->
-          root.confirmReply(call, Reply.newBuilder().addAllSchedules(listSchedules()).build());
+      default -> confirmListing(call);
+    }
+  }
+
+  private void confirmListing(Call call) {
+    Reply listing = Reply.newBuilder().addAllSchedules(listSchedules()).build();
+    if (call.tryReserveListing(
+        root.getStateMemory().getListingPool(), listing.getSerializedSize())) {
+      root.confirmReply(call, listing);
     }
   }
 
@@ -165,8 +176,7 @@ public final class ScheduleMachine implements StateMachine {
   }
 
   private void startBackfill(Call call) {
-    Command.BackfillSchedule backfill = call.getCommand().getBackfillSchedule();
-    String name = backfill.getSchedule();
+    String name = call.getCommand().getBackfillSchedule().getSchedule();
     Schedule schedule = schedulesByName.get(name);
     // The lookup would create a foreign queue.
     if (schedule == null || !isPermitted(call, schedule)) {
@@ -181,12 +191,22 @@ public final class ScheduleMachine implements StateMachine {
                 routes -> {
                   Schedule present = findSchedule(name, routes.entry());
                   if (present != null) {
-                    applyOnce(call, name, () -> addBackfill(present, routes.entry(), backfill));
+                    admitBackfill(call, present, routes.entry());
                   } else if (call.isLive()) {
                     startBackfill(call);
                   }
                 }),
         root.getScope().guardCallback(call::sendFailure));
+  }
+
+  /** A backfill adds megabytes to the root, which its admission by its own size cannot foresee. */
+  private void admitBackfill(Call call, Schedule schedule, QueueEntry queue) {
+    if (uncommittedBytes > MAX_UNCOMMITTED_BYTES && root.getDeduplicator().isNew(call)) {
+      call.sendFailure(FailureCode.OVERLOADED, "exceeds the catalog's memory for backfills");
+    } else {
+      Command.BackfillSchedule dates = call.getCommand().getBackfillSchedule();
+      applyOnce(call, schedule.getSchedule(), () -> addBackfill(schedule, queue, dates));
+    }
   }
 
   /** Leaves out the occurrences that the schedule has yet to enqueue. */
@@ -201,7 +221,9 @@ public final class ScheduleMachine implements StateMachine {
     for (long timeMillis = occurrences.findNext(startMillis - 1);
         timeMillis < endMillis;
         timeMillis = occurrences.findNext(timeMillis)) {
-      if (tasks.size() == Limits.MAX_BACKFILL_COUNT) {
+      // No range is smaller than one date, which has at most one occurrence for each minute.
+      if (tasks.size() == Limits.MAX_BACKFILL_COUNT
+          && dates.getFirstEpochDay() < dates.getLastEpochDay()) {
         return Outcomes.createRefusal(FailureCode.TOO_LARGE);
       }
       NewMessage.Builder task = createTask(schedule, occurrences.formatTime(timeMillis));
@@ -285,8 +307,11 @@ public final class ScheduleMachine implements StateMachine {
             .setOrderedByKey(queue.getSettings().getOrderedByKey())
             .setMessageCount(tasks.size())
             .setBatches(EnqueuedBatches.serializeMessages(tasks));
-    outbox.addFollowUps(
-        FollowUps.newBuilder().addBatches(batch).build().toByteString(), hashName(schedule));
+    ByteString followUps = FollowUps.newBuilder().addBatches(batch).build().toByteString();
+    int byteCount = followUps.size();
+    uncommittedBytes += byteCount;
+    root.afterCommit(() -> uncommittedBytes -= byteCount);
+    outbox.addFollowUps(followUps, hashName(schedule));
   }
 
   /** Returns null if the schedule was deleted, or got another queue, during the queue's lookup. */
