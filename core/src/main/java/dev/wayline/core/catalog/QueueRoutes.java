@@ -1,5 +1,6 @@
 package dev.wayline.core.catalog;
 
+import com.google.common.primitives.UnsignedInts;
 import dev.wayline.api.GrownCounts;
 import dev.wayline.api.Limits;
 import dev.wayline.api.v1.QueueSettings;
@@ -133,6 +134,15 @@ public record QueueRoutes(Format format, QueueEntry entry, Digest digest) {
   public int getPublicCount() {
     int count = entry.getPartitionCount();
     return count <= getBaseCount() ? count : GrownCounts.encodeCount(count);
+  }
+
+  /** Returns the count for any {@code partition_count} of a request. Its shards may not exist. */
+  public int fromPublicCount(int number) {
+    int grownCount = GrownCounts.decodeCount(number);
+    int maxCount = isPacked() ? getMaxCount(ShardMap.computeMaxCount(format)) : getBaseCount();
+    return grownCount > 0 && grownCount <= maxCount
+        ? grownCount
+        : UnsignedInts.min(number, getBaseCount());
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.wayline.core.frontend;
 
-import com.google.common.primitives.UnsignedInts;
 import dev.wayline.api.Failures;
 import dev.wayline.api.GrownCounts;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -47,11 +46,11 @@ final class EnqueueOperation {
         clientRequest,
         request.getQueue(),
         queue ->
-            caller.findIndexLimit(
+            PartitionCaller.reserveShards(
                 clientRequest,
                 queue,
-                GrownCounts.decodeCount(request.getPartitionCount()),
-                _ -> call.routeRequest(queue)));
+                queue.fromPublicCount(request.getPartitionCount()),
+                () -> call.routeRequest(queue)));
   }
 
   /** The steps of one attempt. */
@@ -88,7 +87,7 @@ final class EnqueueOperation {
         return;
       }
       if (request.hasPartition()) {
-        caller.findNamedIndex(
+        PartitionCaller.findNamedIndex(
             clientRequest,
             queue,
             request.getPartition(),
@@ -158,10 +157,7 @@ final class EnqueueOperation {
     /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
     private int getRoutingCount(QueueRoutes queue) {
       if (request.getPartitionCount() != 0) {
-        int grownCount = GrownCounts.decodeCount(request.getPartitionCount());
-        return grownCount > 0 && grownCount <= PartitionCaller.getIndexLimit(clientRequest, queue)
-            ? grownCount
-            : UnsignedInts.min(request.getPartitionCount(), queue.getBaseCount());
+        return queue.fromPublicCount(request.getPartitionCount());
       }
       return request.getRequestId().isEmpty()
           ? queue.entry().getPartitionCount()

@@ -1,11 +1,13 @@
 package dev.wayline.core.frontend;
 
+import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.OwnerHint;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.cluster.placement.Owner;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
@@ -13,6 +15,7 @@ import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.PartitionRef;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.proto.RootRef;
+import dev.wayline.core.proto.ShardCounts;
 import dev.wayline.core.queue.relay.PartitionLocality;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -78,36 +81,47 @@ final class PartitionCaller {
   }
 
   /**
-   * Reports the number of partition indexes whose roots may be used. Only the catalog can tell that
-   * this is below {@code neededCount}. A request that needs more has made its number up, or has it
-   * from before a restore.
+   * Runs {@code onReserved} once the roots of the first {@code partitionCount} partitions may be
+   * used. A request from before a restore can name shards beyond the bucket's index limit. It must
+   * start there nevertheless, because its retry would, once a doubling has raised that limit.
    */
-  void findIndexLimit(
-      ClientRequest clientRequest, QueueRoutes queue, int neededCount, IntConsumer onLimit) {
-    if (neededCount <= getIndexLimit(clientRequest, queue) || !queue.isPacked()) {
-      onLimit.accept(getIndexLimit(clientRequest, queue));
-    } else {
-      findQueue(
-          clientRequest,
-          directory,
-          queue.entry().getName(),
-          _ -> onLimit.accept(getIndexLimit(clientRequest, queue)));
+  static void reserveShards(
+      ClientRequest clientRequest, QueueRoutes queue, int partitionCount, Runnable onReserved) {
+    ShardCounts counts = clientRequest.getSender().getShardMap().getCounts();
+    int indexLimit = counts.getIndexLimit();
+    while (queue.isPacked() && queue.getMaxCount(indexLimit) < partitionCount) {
+      indexLimit *= 2;
     }
+    if (indexLimit == counts.getIndexLimit()) {
+      onReserved.run();
+      return;
+    }
+    if (!clientRequest.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
+      String message =
+          "The partition or partition_count names a shard beyond the bucket's first shard count, which needs feature level 4; upgrade every server, and retry";
+      clientRequest.sendFailure(Failures.create(FailureCode.UNAVAILABLE, message));
+      return;
+    }
+    // If these counts are outdated, the catalog ignores them, and its reply has the present ones.
+    Command.Builder update =
+        Command.newBuilder()
+            .setUpdateShardCounts(
+                counts.toBuilder().setVersion(counts.getVersion() + 1).setIndexLimit(indexLimit))
+            .setTimeoutMs(clientRequest.getRemainingMillis());
+    clientRequest
+        .getSender()
+        .sendCommand(
+            RootId.CATALOG,
+            update,
+            clientRequest.onSuccess(
+                _ -> reserveShards(clientRequest, queue, partitionCount, onReserved)));
   }
 
   /** Reports the index of the partition that a request names. */
-  void findNamedIndex(
+  static void findNamedIndex(
       ClientRequest clientRequest, QueueRoutes queue, int number, IntConsumer onIndex) {
     int index = queue.fromPublicNumber(number);
-    findIndexLimit(
-        clientRequest,
-        queue,
-        index + 1,
-        limit -> onIndex.accept(index < limit ? index : index % queue.getBaseCount()));
-  }
-
-  static int getIndexLimit(ClientRequest clientRequest, QueueRoutes queue) {
-    return queue.getMaxCount(clientRequest.getSender().getShardMap().getCounts().getIndexLimit());
+    reserveShards(clientRequest, queue, index + 1, () -> onIndex.accept(index));
   }
 
   /** Sends a command to one partition. */

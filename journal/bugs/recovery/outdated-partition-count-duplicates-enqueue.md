@@ -1,0 +1,24 @@
+# After a recovery, a doubling made a retried enqueue apply twice
+
+- Date: 2027-01-10
+- Summary: A request that names shards beyond the bucket's index limit raises that limit, so all its attempts start at one partition.
+
+A model, as tester, found it on real servers: 20 request IDs added 32 messages. The producer had its `partition_count` from a bucket that had doubled,
+the bucket was recovered with fewer shards, and the count doubled again between the attempts. A `partition` from a hint did the same to enqueues and dequeues.
+
+**Cause.** A count or partition beyond the catalog's shard index limit was mapped to the first shards. That limit rises, so the retry started at another partition and missed the record.
+
+**Fix.** The mapping depends only on the number and the format. If it leads beyond the limit, the frontend first has the catalog raise the limit (`PartitionCaller.reserveShards`), but not the count.
+The shard then has no keys and a retired partition, as after a halving, and records a redirect. Nothing new is stored, and 0.5.0 reads that state.
+
+| Rejected option (none was built) | Why |
+|---|---|
+| Refuse such a request as not applied | Both libraries keep the count for all attempts, so a call would fail after each restore, and a consumer would keep its partition for ever |
+| Put the generation into both numbers | The libraries of 0.5.0 would no longer find a single task's server. A number that a caller made up would still change its meaning |
+| Delay doublings after such a request | One outdated consumer would stop all growth |
+
+**Cost.** The limit never falls, and scans, key expiry and backups visit every shard below it. After a restore that is at most what the old bucket had. But a caller that makes up one of
+the 4,096 numbers from 2^30 on as `partition`, or a count's code, can raise it to 4,096, which an idle server then confirms at two writes a second. Below feature level 4 such a request gets `UNAVAILABLE`.
+A server of 0.5.0 still uses the old mapping, so such a request can be applied twice if its attempts reach both releases.
+
+**Tests.** `OutdatedPartitionNumberTest`, of whose 10 cases 8 failed before. The tester's script now adds 20 messages.
