@@ -49,7 +49,7 @@ Once no release that writes locks can roll, a conversion at load time can remove
 
 ## What was given up
 
-- `NamedPartitions` and the search for a purge's record of format 1. They served a client of 0.1.0 that retries a call across the upgrade. Such clients now stop with their servers.
+- `NamedPartitions` and the search for a purge's record of format 1. They served a client of 0.1.0 that retries a call across the upgrade. That was a bug, and [both are back](../bugs/requests/retry-of-0-1-0-applied-twice.md).
 - `Format1Fingerprints` stayed, as `Format1Records`: it reads stored records, and without it a reused ID would get another request's result.
 
 ## Tests

@@ -45,7 +45,7 @@ final class DequeueOperation {
                       index,
                       createPoll(clientRequest, queue, index, command, requestHash));
           if (request.hasPartition()) {
-            PartitionCaller.findNamedIndex(clientRequest, queue, request.getPartition(), submitPoll);
+            caller.findNamedIndex(clientRequest, queue, request.getPartition(), submitPoll);
           } else {
             submitPoll.accept(queue.selectInitialPartition(requestHash));
           }

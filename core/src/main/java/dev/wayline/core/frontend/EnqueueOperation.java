@@ -87,7 +87,7 @@ final class EnqueueOperation {
         return;
       }
       if (request.hasPartition()) {
-        PartitionCaller.findNamedIndex(
+        caller.findNamedIndex(
             clientRequest,
             queue,
             request.getPartition(),

@@ -35,6 +35,7 @@ final class PartitionCaller {
   private static final int MIGRATION_DIVISOR = 4;
 
   private final QueueDirectory directory;
+  private final Format1RecordSearch format1Records = new Format1RecordSearch();
 
   /** Receives the reply of the partition that has not redirected a command. */
   interface Callback {
@@ -118,10 +119,13 @@ final class PartitionCaller {
   }
 
   /** Reports the index of the partition that a request names. */
-  static void findNamedIndex(
+  void findNamedIndex(
       ClientRequest clientRequest, QueueRoutes queue, int number, IntConsumer onIndex) {
-    int index = queue.fromPublicNumber(number);
-    reserveShards(clientRequest, queue, index + 1, () -> onIndex.accept(index));
+    format1Records.findNamedIndex(
+        clientRequest,
+        queue,
+        number,
+        index -> reserveShards(clientRequest, queue, index + 1, () -> onIndex.accept(index)));
   }
 
   /** Sends a command to one partition. */

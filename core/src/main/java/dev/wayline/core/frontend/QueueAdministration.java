@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -47,6 +48,7 @@ final class QueueAdministration {
   private static final Empty EMPTY = Empty.getDefaultInstance();
 
   private final QueueDirectory directory;
+  private final Format1RecordSearch format1Records = new Format1RecordSearch();
 
   QueueAdministration(QueueDirectory directory) {
     this.directory = directory;
@@ -315,6 +317,13 @@ final class QueueAdministration {
         (_, replies) -> Response.newBuilder().setDeleteQueue(sumCounts(replies)));
   }
 
+  /** A record without an index limit is from when the queue had its initial partitions. */
+  private static int getIndexLimit(Reply catalogReply) {
+    return catalogReply.getOutcome().hasPartitionIndexLimit()
+        ? catalogReply.getOutcome().getPartitionIndexLimit()
+        : catalogReply.getQueues(0).getInitialPartitionCount();
+  }
+
   private void runSteps(
       ClientRequest clientRequest,
       Command.Builder catalogCommand,
@@ -324,13 +333,27 @@ final class QueueAdministration {
         RootId.CATALOG,
         catalogCommand,
         clientRequest.onSuccess(
-            reply ->
-                runPartitionSteps(
+            reply -> {
+              QueueEntry entry = reply.getQueues(0);
+              IntConsumer runPartitions =
+                  indexLimit ->
+                      runPartitionSteps(
+                          clientRequest,
+                          entry,
+                          indexLimit,
+                          partitionCommand,
+                          (queue, replies) ->
+                              clientRequest.sendResponse(createResponse.apply(queue, replies)));
+              if (catalogCommand.hasRecordIndexLimit()) {
+                format1Records.findIndexLimit(
                     clientRequest,
-                    reply,
-                    partitionCommand,
-                    (queue, replies) ->
-                        clientRequest.sendResponse(createResponse.apply(queue, replies)))));
+                    directory.updateQueue(entry),
+                    getIndexLimit(reply),
+                    runPartitions);
+              } else {
+                runPartitions.accept(getIndexLimit(reply));
+              }
+            }));
   }
 
   private void runPartitionSteps(
@@ -338,13 +361,8 @@ final class QueueAdministration {
       Reply catalogReply,
       Command.Builder command,
       BiConsumer<QueueRoutes, List<Reply>> onReplies) {
-    QueueEntry entry = catalogReply.getQueues(0);
-    // A record without an index limit is from when the queue had its initial partitions.
-    int partitionIndexLimit =
-        catalogReply.getOutcome().hasPartitionIndexLimit()
-            ? catalogReply.getOutcome().getPartitionIndexLimit()
-            : entry.getInitialPartitionCount();
-    runPartitionSteps(clientRequest, entry, partitionIndexLimit, command, onReplies);
+    runPartitionSteps(
+        clientRequest, catalogReply.getQueues(0), getIndexLimit(catalogReply), command, onReplies);
   }
 
   private void runPartitionSteps(

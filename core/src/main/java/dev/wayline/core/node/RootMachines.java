@@ -40,6 +40,7 @@ import dev.wayline.core.runtime.MachineFactory;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
 import dev.wayline.core.schedule.ScheduleMachine;
+import dev.wayline.core.table.RequestRecords;
 import dev.wayline.core.table.RowKey;
 import dev.wayline.core.task.KeyClient;
 import dev.wayline.core.task.TaskKeys;
@@ -134,6 +135,10 @@ final class RootMachines implements MachineFactory {
 
     @Override
     public void applyCall(Call call) {
+      if (call.getCommand().getFindsFormat1Record()) {
+        reportFormat1Records(call);
+        return;
+      }
       Entity entity = CommandType.of(call.getCommand()).entity();
       switch (entity) {
         case KEY -> {
@@ -194,6 +199,17 @@ final class RootMachines implements MachineFactory {
 
     private StateMachine getEntity(Entity entity) {
       return entities.getOrDefault(entity, UNSUPPORTED);
+    }
+
+    private void reportFormat1Records(Call call) {
+      RequestRecords records = root.getRecords();
+      root.confirmReply(
+          call,
+          Reply.newBuilder()
+              .setHasFormat1Record(
+                  records.findCommandFingerprint(call.getCommand().getRequest()).isPresent())
+              .setHasAnyFormat1Record(records.hasCommandFingerprints())
+              .build());
     }
 
     private void applyToRoot(Call call) {

@@ -89,6 +89,11 @@ public final class RequestRecords {
     return hasConflict ? CONFLICT : null;
   }
 
+  /** Returns whether {@link #findCommandFingerprint} has a result for any request. */
+  public boolean hasCommandFingerprints() {
+    return !periods.isEmpty() && !periods.getFirst().hasPublicFingerprints();
+  }
+
   /** Returns empty unless {@link #findOutcome} reads a record without a public fingerprint. */
   public OptionalInt findCommandFingerprint(RequestKey request) {
     for (RecordPeriod period : periods) {

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Clients keep their numbers for partitions from a bucket that had more shards than its restore. */
+/**
+ * Clients keep their numbers for partitions from a bucket that had more shards than its restore.
+ */
 final class OutdatedPartitionNumberTest {
   private static final int BASE_COUNT = 2;
   private static final int GROWN_COUNT = 8;
@@ -58,7 +60,8 @@ final class OutdatedPartitionNumberTest {
     script.cluster.requestShardCount(2 * BASE_COUNT);
     ShardInvariants shards = script.cluster.getBucket().getShards();
     script.measureMillisUntil(
-        () -> IntStream.range(0, 2 * BASE_COUNT).anyMatch(index -> shards.getPhase(index) == phase));
+        () ->
+            IntStream.range(0, 2 * BASE_COUNT).anyMatch(index -> shards.getPhase(index) == phase));
 
     assertAppliedOnce(_ -> newEnqueueWithGrownCount());
 

@@ -34,7 +34,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that change the catalog and several partitions, and are refused or interrupted. */
 @ParameterizedClass
@@ -102,9 +104,11 @@ final class QueueAdministrationTest {
         .isEqualTo(PARTITION_COUNT);
   }
 
-  /** Release 0.1.0 recorded no span in the catalog. */
-  @Test
-  void retryOfAPurgeThatFormat1HasRecordedSparesLaterPartitions() throws Exception {
+  /** Release 0.1.0 recorded a purge only in the partitions, and a deletion also in the catalog. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfAPurgeThatFormat1HasRecordedSparesLaterPartitions(boolean hasCatalogRecord)
+      throws Exception {
     script.enqueueMessage("");
     ClientCall purge = script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
     purge.awaitSuccess();
@@ -138,7 +142,11 @@ final class QueueAdministrationTest {
             if (log.getTail().endsWith(withIndexLimit)) {
               ByteString start =
                   log.getTail().substring(0, log.getTail().size() - withIndexLimit.size());
-              changedLogs.add(log.setTail(start.concat(ByteString.copyFrom(new byte[] {0}))));
+              changedLogs.add(
+                  log.setTail(
+                      hasCatalogRecord
+                          ? start.concat(ByteString.copyFrom(new byte[] {0}))
+                          : ByteString.EMPTY));
             }
           }
         });

@@ -5,10 +5,14 @@ import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.wayline.api.RequestIds;
 import dev.wayline.api.v1.Delivery;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.EnqueueResponse;
 import dev.wayline.api.v1.ExtendRequest;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.GetClusterTimeRequest;
@@ -19,8 +23,13 @@ import dev.wayline.api.v1.PutStateRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.proto.Command;
+import dev.wayline.core.proto.RecordLog;
+import dev.wayline.core.queue.storage.EnqueuedBatches;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +39,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Request IDs that callers use again, on a key and on a queue of four partitions. */
 final class RequestIdTest {
@@ -285,6 +295,55 @@ final class RequestIdTest {
     long acceptedCount = responses.stream().filter(Response::hasEnqueue).count();
     assertThat(acceptedCount).isStrictlyBetween(0L, 40L);
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(1 + acceptedCount);
+  }
+
+  // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.
+  @ParameterizedTest
+  @ValueSource(ints = {PARTITION_COUNT, 2 * PARTITION_COUNT})
+  void retryWithAHighPartitionMeetsItsRecordOfFormat1(int laterCount) throws Exception {
+    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    EnqueueResponse enqueued = sendEnqueue(script, newEnqueue("").setPartition(2)).getEnqueue();
+    DequeueRequest.Builder dequeue =
+        newDequeue(QUEUE).setMaxMessages(1).setVisibilityMs(60_000).setRequestId("dequeue");
+    assertThat(listDequeuedIds(script, dequeue.setPartition(2))).hasSize(1);
+    Command.Builder oldEnqueue = Command.newBuilder();
+    oldEnqueue
+        .getEnqueueBuilder()
+        .addAllBatches(EnqueuedBatches.encodeMessages(newEnqueue("").getMessagesList()));
+    Command.Builder oldDequeue = Command.newBuilder();
+    oldDequeue
+        .getDequeueBuilder()
+        .setMaxMessages(1)
+        .setVisibilityMs(60_000)
+        .setOwner(dequeue.getOwner());
+    script.rewriteRoots(
+        version -> {
+          for (RecordLog.Builder log : version.getRecordLogsBuilderList()) {
+            log.clearHasPublicFingerprints();
+            setCommandFingerprint(log, "enqueue", oldEnqueue.build());
+            setCommandFingerprint(log, "dequeue", oldDequeue.build());
+          }
+        });
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(laterCount));
+
+    assertThat(sendEnqueue(script, newEnqueue("").setPartition(6)).getEnqueue().getMessageIdsList())
+        .isEqualTo(enqueued.getMessageIdsList());
+    assertThat(listDequeuedIds(script, dequeue.setPartition(6)))
+        .isEqualTo(enqueued.getMessageIdsList());
+    assertThat(script.getStatistics().getReadyCount()).isZero();
+  }
+
+  /** A record starts with 12 bytes of its ID's digest, and then has the fingerprint. */
+  private static void setCommandFingerprint(
+      RecordLog.Builder log, String requestId, Command command) {
+    String scope = "queue/" + QUEUE;
+    long high = Digests.hashText(scope.length() + ":" + scope + requestId).high();
+    byte[] tail = log.getTail().toByteArray();
+    int offset = Bytes.indexOf(tail, Longs.toByteArray(high));
+    if (offset >= 0) {
+      ByteBuffer.wrap(tail).putInt(offset + 12, Digests.computeCrc32c(command.toByteString()));
+      log.setTail(ByteString.copyFrom(tail));
+    }
   }
 
   private static ScriptedCluster createCluster(Layout layout) {
