@@ -140,21 +140,43 @@ class TlsTest {
   }
 
   @Test
-  void resumedSessionDoesNotOutliveItsCertificate() throws Exception {
+  void resumedSessionDoesNotOutliveItsCertificateOrIssuer() throws Exception {
     try (TestServer server =
         new TestServer(loadSecurity(issueCertificate(AUTHORITY), "--tls-require-client-cert"))) {
       Instant expiry = Instant.now().plusSeconds(15);
-      SSLContext context =
-          createContext(
-              new CertificateBuilder()
-                  .subject("CN=client")
-                  .notAfter(expiry)
-                  .buildIssuedBy(AUTHORITY));
+      var expiring = new CertificateBuilder().subject("CN=expiring").notAfter(expiry);
+      X509Bundle leaf = expiring.buildIssuedBy(AUTHORITY);
+      X509Bundle issuer = expiring.setIsCertificateAuthority(true).buildIssuedBy(AUTHORITY);
+      List<SSLContext> contexts =
+          List.of(createContext(leaf), createContext(issueCertificate(issuer)));
+      for (SSLContext context : contexts) {
+        for (int count = 0; count < 2; count++) {
+          assertThat(callHttps(connectSocket(server, context), "/v1/cluster")).isEqualTo(200);
+        }
+      }
+      TestServer.waitUntil(() -> Instant.now().isAfter(expiry.plusSeconds(1)));
+      for (SSLContext context : contexts) {
+        assertThat(callHttps(connectSocket(server, context), "/v1/cluster")).isEqualTo(401);
+      }
+    }
+  }
+
+  @Test
+  void expiredCertificateAboveTheTrustedAuthorityIsIgnored() throws Exception {
+    X509Bundle crossSigned =
+        new CertificateBuilder()
+            .subject("CN=authority")
+            .setIsCertificateAuthority(true)
+            .keyPair(AUTHORITY.getKeyPair())
+            .notBefore(Instant.EPOCH)
+            .notAfter(Instant.EPOCH.plusSeconds(60))
+            .buildIssuedBy(OTHER_AUTHORITY);
+    SSLContext context = createContext(issueCertificate(crossSigned));
+    try (TestServer server =
+        new TestServer(loadSecurity(issueCertificate(AUTHORITY), "--tls-require-client-cert"))) {
       for (int count = 0; count < 2; count++) {
         assertThat(callHttps(connectSocket(server, context), "/v1/cluster")).isEqualTo(200);
       }
-      TestServer.waitUntil(() -> Instant.now().isAfter(expiry.plusSeconds(1)));
-      assertThat(callHttps(connectSocket(server, context), "/v1/cluster")).isEqualTo(401);
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.wayline.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.Range;
 import com.google.common.net.HostAndPort;
 import dev.wayline.api.CredentialFiles;
 import dev.wayline.api.ReloadingValue;
@@ -15,17 +17,28 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.AttributeKey;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +47,21 @@ import org.slf4j.LoggerFactory;
 public final class Tls {
   private static final Logger LOGGER = LoggerFactory.getLogger(Tls.class);
 
+  /** As for Netty, a file can have other blocks too, which the JDK's parser would refuse. */
+  private static final Pattern PEM_CERTIFICATE =
+      Pattern.compile("BEGIN [^-]*CERTIFICATE[^-]*-+([^-]+)-+END");
+
+  private static final AttributeKey<X509TrustManager> TRUST_MANAGER =
+      AttributeKey.valueOf(Tls.class, "trustManager");
+
   private final Supplier<Contexts> contexts;
   private final @Nullable String peerName;
 
   private record Contexts(ServerContexts server, SslContext peer) {}
 
   /** Only {@code tls13} has the shared key of {@link SessionTickets}. */
-  private record ServerContexts(SslContext tls13, SslContext anyVersion) {}
+  private record ServerContexts(
+      SslContext tls13, SslContext anyVersion, @Nullable X509TrustManager trustManager) {}
 
   /**
    * Loads PEM files. Changes to them apply to later connections.
@@ -113,12 +134,14 @@ public final class Tls {
               : keyFile + " has no valid private key",
           exception);
     }
+    X509TrustManager trustManager = null;
     try {
       if (authorityFile != null) {
         serverBuilder.trustManager(new ByteArrayInputStream(authority));
+        trustManager = createTrustManager(authority);
         peerBuilder.trustManager(new ByteArrayInputStream(authority));
       }
-    } catch (IllegalArgumentException exception) {
+    } catch (IllegalArgumentException | GeneralSecurityException exception) {
       throw new IOException(authorityFile + " has no valid certificate", exception);
     }
     SslContext server =
@@ -139,7 +162,24 @@ public final class Tls {
     byte[] clientAuthentication = {(byte) (requestsClientCertificate ? 1 : 0)};
     SessionTickets.deriveKey(tls13, key, List.of(certificate, authority, clientAuthentication));
     SslContext peer = peerBuilder.endpointIdentificationAlgorithm("HTTPS").build();
-    return new Contexts(new ServerContexts(tls13, server), peer);
+    return new Contexts(new ServerContexts(tls13, server, trustManager), peer);
+  }
+
+  private static X509TrustManager createTrustManager(byte[] authority)
+      throws GeneralSecurityException, IOException {
+    KeyStore issuers = KeyStore.getInstance(KeyStore.getDefaultType());
+    issuers.load(null, null);
+    Matcher blocks = PEM_CERTIFICATE.matcher(new String(authority, ISO_8859_1));
+    while (blocks.find()) {
+      var encoded = new ByteArrayInputStream(Base64.getMimeDecoder().decode(blocks.group(1)));
+      issuers.setCertificateEntry(
+          Integer.toString(issuers.size()),
+          CertificateFactory.getInstance("X.509").generateCertificate(encoded));
+    }
+    TrustManagerFactory factory =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(issuers);
+    return (X509TrustManager) factory.getTrustManagers()[0];
   }
 
   private static byte[] readPem(File file) throws IOException {
@@ -149,6 +189,7 @@ public final class Tls {
   public SslHandler createServerHandler(Channel channel, ByteBuf firstRecord) {
     ServerContexts server = contexts.get().server;
     SslContext context = SessionTickets.offersTls13(firstRecord) ? server.tls13 : server.anyVersion;
+    channel.attr(TRUST_MANAGER).set(server.trustManager);
     return context.newHandler(channel.alloc());
   }
 
@@ -163,19 +204,30 @@ public final class Tls {
   /** Returns whether the remote side of {@code channel} has presented a trusted certificate. */
   public static boolean hasVerifiedCertificate(Channel channel) {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
-    if (handler == null) {
+    X509TrustManager trustManager = channel.attr(TRUST_MANAGER).get();
+    if (handler == null || trustManager == null) {
       return false;
     }
     try {
-      Certificate[] chain = handler.engine().getSession().getPeerCertificates();
-      if (chain.length > 0 && chain[0] instanceof X509Certificate certificate) {
-        // A resumed session has the certificate of an earlier handshake.
-        certificate.checkValidity();
-        return true;
+      Certificate[] presented = handler.engine().getSession().getPeerCertificates();
+      X509Certificate[] chain = Arrays.copyOf(presented, presented.length, X509Certificate[].class);
+      // A resumed session has the chain of an earlier handshake.
+      if (chain.length == 0 || !isCurrent(chain[0])) {
+        return false;
       }
-      return false;
+      // A chain can have an expired certificate that is not on its path to the authority.
+      if (!Arrays.stream(chain).allMatch(Tls::isCurrent)) {
+        trustManager.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      }
+      return true;
     } catch (SSLPeerUnverifiedException | CertificateException exception) {
       return false;
     }
+  }
+
+  private static boolean isCurrent(X509Certificate certificate) {
+    return Range.closed(
+            certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant())
+        .contains(Instant.now());
   }
 }
