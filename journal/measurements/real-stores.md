@@ -23,7 +23,7 @@ Each run had mixed faults with seed 1, for 120 s unless it says otherwise, and c
 
 **The failed run on Azurite** reported six messages that were not delivered, and two groups that never ended. I had put a restore, for which the audit's manual takes 240 s, into a run of 120 s.
 With the faults around it, no call succeeded for 88 s, until 53 s after the load's end, although the faults must end before it. The audit's drain gives up after 90 s, and did so within seconds of the servers' return.
-Both groups then still counted pending or dead messages, and one was making progress. So the history shows no loss, but it cannot show the delivery either: the store was in memory and is gone. No limit or check was changed for the later runs.
+Both groups then still counted pending or dead messages, and one was making progress. So the history shows no loss, but it cannot show the delivery either: the store was in memory and is gone. No limit or check was changed for the later runs. [Repeats with such a gap](../bugs/testing/audit-drains-during-a-restore.md) found the cause in the audit.
 
 ## The peak on Ceph
 

@@ -51,6 +51,7 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
             *(sys.executable, "-m", "wayline_audit", "load", f"--output={directory}"),
             f"--endpoints={','.join(server.address for server in cluster.servers)}",
             f"--seconds={options.seconds}",
+            "--until-eof",
             *([] if options.libfaketime else ["--delays"]),
             *([f"--tls-ca={tls_ca}"] if tls_ca else []),
             *([f"--bearer-token={bearer_token}"] if bearer_token else []),
@@ -58,7 +59,9 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
         ]
         stop = threading.Event()
         with (
-            subprocess.Popen(load_command, stdout=subprocess.PIPE, text=True) as load,
+            subprocess.Popen(
+                load_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            ) as load,
             ThreadPoolExecutor() as executor,
         ):
             # Faults can delay the load's set-up until they have all ended, so they start after it.
@@ -84,7 +87,9 @@ def run_local_cluster(options: argparse.Namespace, directory: Path) -> None:
                 stop.set()
                 for injector in injectors:
                     injector.result()
-                if load.wait():
+                # A restore can outlast --seconds, and must not use up the timeouts of the drain.
+                load.communicate()
+                if load.returncode:
                     raise RuntimeError(f"the load exited with status {load.returncode}")
             finally:
                 stop.set()
@@ -149,6 +154,9 @@ def parse_options() -> argparse.Namespace:
     load.add_argument(
         "--delays", action="store_true", help="uses delay_ms, which needs correct wall clocks"
     )
+    load.add_argument(
+        "--until-eof", action="store_true", help="continues after --seconds until stdin is closed"
+    )
     check.add_argument("output", type=Path, help="the directory with history.jsonl")
     options = parser.parse_args()
     if options.command == "local":
@@ -177,6 +185,7 @@ def main() -> int:
         run_load(
             endpoints,
             options.seconds,
+            sys.stdin.read if options.until_eof else lambda: None,
             directory / "history.jsonl",
             options.delays,
             options.controls,

@@ -44,12 +44,13 @@ DRAIN_TIMEOUT_SECONDS = 180
 def run_load(
     endpoints: list[str],
     duration_seconds: float,
+    wait_for_faults: Callable[[], object],
     history_path: Path,
     uses_delays: bool,
     uses_controls: bool,
     credentials: Credentials,
 ) -> None:
-    """Faults must end within `duration_seconds`, so that the queues can drain afterwards."""
+    """The queues drain after `duration_seconds`, once `wait_for_faults` has returned too."""
     with history_path.open("x") as history_file, ThreadPoolExecutor(100) as executor:
         context = Context(Client(endpoints, history_file, credentials), uses_delays)
         drained = threading.Event()
@@ -74,6 +75,7 @@ def run_load(
                 producers += start_workers(CONTROL_THREAD_COUNTS, context.draining)
             consumers = start_workers(CONSUMER_THREAD_COUNTS, drained)
             time.sleep(duration_seconds)
+            wait_for_faults()
             context.draining.set()
             for producer in producers:
                 producer.result()
