@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@link KeyRules} for the keys of one root, and gives each free key to its next waiter. */
 public final class KeyMachine {
+  /** How long after its first commit a shard expects the calls that waited during a move. */
+  private static final long MOVED_CALL_TIMEOUT_MILLIS = 500;
+
   private final RootView root;
   private final Effects effects;
   private final KeyWriter writer;
@@ -46,6 +49,8 @@ public final class KeyMachine {
 
   /** Created by the first call of a holder. */
   private @Nullable IdleTimeGuard idleTimeGuard;
+
+  private boolean mayLackWaiters;
 
   /** Is told about the leases of tasks. */
   public interface TaskLeaseListener {
@@ -99,6 +104,20 @@ public final class KeyMachine {
       case STAGE_STATE -> stageValue(key, call);
       default -> applyAsHolder(key, call);
     }
+  }
+
+  /**
+   * Grants no key to a waiter for a short time. A move of keys discards the queues of both shards,
+   * and the waiters' calls return in any order.
+   */
+  public void awaitMovedWaiters() {
+    mayLackWaiters = true;
+    Runnable resumeGrants =
+        () -> {
+          mayLackWaiters = false;
+          List.copyOf(waiterQueues.values()).forEach(WaiterQueue::reviewReservation);
+        };
+    effects.afterCommit(() -> effects.scheduleTask(MOVED_CALL_TIMEOUT_MILLIS, resumeGrants));
   }
 
   public boolean hasBackgroundWork() {
@@ -255,8 +274,11 @@ public final class KeyMachine {
   private void acquireLease(KeyRow key, CallView call) {
     taskLeases.onKeyRequested(key);
     RowKey rowKey = key.getRowKey();
-    boolean canWait = call.getRemainingWaitMillis() > 0;
-    boolean isBlocked = isReserved(rowKey) || (canWait && key.getState().hasLease());
+    // A wait that has ended during a move still needs its position, for the waiter's next call.
+    boolean canWait =
+        call.getRemainingWaitMillis() > 0 || (mayLackWaiters && call.getCommand().getWaitMs() > 0);
+    boolean isBlocked =
+        isReserved(rowKey) || (canWait && (key.getState().hasLease() || mayLackWaiters));
     if (!isBlocked || !root.getDeduplicator().isNew(call)) {
       runRules(key, call);
     } else if (!canWait && !getOrCreateWaiters(key).isReservedFor(call)) {
@@ -412,7 +434,7 @@ public final class KeyMachine {
       return;
     }
     while (!key.getState().hasLease()) {
-      CallView call = waiters.pollCall();
+      CallView call = waiters.pollCall(mayLackWaiters);
       if (waiters.isReserved()) {
         waiters.announceReservation();
         return;

@@ -77,6 +77,7 @@ final class WaiterQueue {
   private Cancellable taskTimer = Cancellable.NONE;
   private Cancellable silenceTimer = Cancellable.NONE;
   private boolean isTasksTurn;
+  private boolean isReservedForAbsentWaiters;
 
   /** When a waiter's first call reached its first server. Rerouting the call does not change it. */
   private record Arrival(long monotonicMillis, long sequence) {}
@@ -105,7 +106,7 @@ final class WaiterQueue {
   }
 
   boolean isReserved() {
-    return reservedPosition != null || reservedPartition != null;
+    return reservedPosition != null || reservedPartition != null || isReservedForAbsentWaiters;
   }
 
   boolean isReservedFor(CallView call) {
@@ -147,10 +148,15 @@ final class WaiterQueue {
     return true;
   }
 
-  /** Removes and returns the call that gets the free key, unless it reserves the key. */
-  @Nullable CallView pollCall() {
+  /**
+   * Removes and returns the call that gets the free key, unless it reserves the key.
+   *
+   * @param mayLackWaiters whether the calls of earlier waiters may still be in transit
+   */
+  @Nullable CallView pollCall(boolean mayLackWaiters) {
     reservedPosition = null;
-    if (reservedPartition != null || (isTasksTurn && tryWakeWatcher())) {
+    isReservedForAbsentWaiters = mayLackWaiters && !positions.isEmpty();
+    if (isReserved() || (isTasksTurn && tryWakeWatcher())) {
       return null;
     }
     CallView call = pollWaiter();
@@ -351,6 +357,12 @@ final class WaiterQueue {
     if (positions.remove(waiterId, position)) {
       positionsByArrival.remove(position.arrival);
       closeIfEmpty();
+    }
+  }
+
+  void reviewReservation() {
+    if (isReservedForAbsentWaiters) {
+      onReservationEnded.run();
     }
   }
 

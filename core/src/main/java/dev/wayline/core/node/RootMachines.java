@@ -101,6 +101,9 @@ final class RootMachines implements MachineFactory {
               ? new ShardMachine(root, this::hasAllNames)
               : null;
       keys = new TaskKeys(root, keyWriter, this::trySendInCommit);
+      if (shard != null && shard.isLoadedByMove()) {
+        keys.awaitMovedWaiters();
+      }
       if (!root.getId().isSingleKey()) {
         // The previous owner may have left leases that nobody has claimed.
         keys.onOwnersChanged(_ -> true);

@@ -13,6 +13,7 @@ import dev.wayline.core.runtime.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which keys a shard owns, and takes part in their moves. */
@@ -24,6 +25,8 @@ public final class ShardMachine implements StateMachine {
 
   /** The calls on keys that the destination has not accepted yet. */
   private final Deque<Call> heldCalls = new ArrayDeque<>(0);
+
+  private final boolean isLoadedByMove;
 
   private @Nullable KeyCopier copier;
 
@@ -37,6 +40,8 @@ public final class ShardMachine implements StateMachine {
     this.hasAllNames = hasAllNames;
     shard = new Shard(root);
     cleaner = new ForeignRowCleaner(shard);
+    isLoadedByMove =
+        Stream.of(Phase.CLOSING, Phase.FROZEN, Phase.OPENING).anyMatch(shard::isInPhase);
     switch (shard.getState().getPhase()) {
       case COPYING -> startCopier();
       case CLOSING -> KeyHandover.freezeKeys(shard);
@@ -55,6 +60,11 @@ public final class ShardMachine implements StateMachine {
     if (shard.isInPhase(Phase.FROZEN)) {
       new KeyHandover(shard, this::finishHandover).start();
     }
+  }
+
+  /** Returns whether this load is one by which keys leave or arrive. */
+  public boolean isLoadedByMove() {
+    return isLoadedByMove;
   }
 
   /** Returns whether this load owns the key of {@code call}, and otherwise takes the call. */

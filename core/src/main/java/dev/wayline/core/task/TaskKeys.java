@@ -118,6 +118,11 @@ public final class TaskKeys implements KeyMachine.TaskLeaseListener {
     keys.expireLease(requireNonNull(KeyRow.findResident(root, rowKey)));
   }
 
+  /** See {@link KeyMachine#awaitMovedWaiters}. */
+  public void awaitMovedWaiters() {
+    keys.awaitMovedWaiters();
+  }
+
   public void prepareCommit() {
     keys.prepareCommit();
   }
