@@ -13,7 +13,7 @@ A model found it by reading the history. The [migration at one stop](../../decis
 **Fix.** `Format1RecordSearch` first asks the queue's initial partitions for such a record, and remembers the roots that have none. It uses the fields of 0.4.0, which answers them too.
 An owner of 0.5.0 ignores them, so the bug remains beside it if 0.5.0 has migrated the bucket within the last six minutes.
 
-**Cost.** One more commit for the first such request on each loop and root, in `objects` and for queues from 0.1.0. It concerns only a chosen ID with a partition beyond the initial ones, or a purge or redrive of a grown queue.
+**Cost.** One more commit for the first such request on each loop and root. It concerns only a chosen ID with a partition beyond the initial ones, in `objects` or a queue from 0.1.0, and a purge or redrive of a grown queue.
 
 **Wrong guess.** A later test had given the purge a record in the catalog. The source of 0.1.0 shows that it has none: `open_queue` ran without `applyOnce`.
 

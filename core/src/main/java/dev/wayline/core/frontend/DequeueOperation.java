@@ -13,6 +13,7 @@ final class DequeueOperation {
   private final QueueDirectory directory;
   private final PartitionCaller caller;
   private final PartitionWindows windows;
+  private final Format1RecordSearch format1Records = new Format1RecordSearch();
   private final RedirectRecorder redirects;
 
   DequeueOperation(QueueDirectory directory, PartitionWindows windows, RedirectRecorder redirects) {
@@ -45,7 +46,7 @@ final class DequeueOperation {
                       index,
                       createPoll(clientRequest, queue, index, command, requestHash));
           if (request.hasPartition()) {
-            caller.findNamedIndex(clientRequest, queue, request.getPartition(), submitPoll);
+            format1Records.findNamedIndex(clientRequest, queue, request.getPartition(), submitPoll);
           } else {
             submitPoll.accept(queue.selectInitialPartition(requestHash));
           }

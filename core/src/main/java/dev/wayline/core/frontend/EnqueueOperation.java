@@ -29,6 +29,7 @@ final class EnqueueOperation {
   private final PartitionCaller caller;
   private final QueueDirectory directory;
   private final PartitionWindows windows;
+  private final Format1RecordSearch format1Records = new Format1RecordSearch();
 
   EnqueueOperation(QueueDirectory directory, PartitionWindows windows) {
     this.caller = new PartitionCaller(directory);
@@ -87,7 +88,7 @@ final class EnqueueOperation {
         return;
       }
       if (request.hasPartition()) {
-        caller.findNamedIndex(
+        format1Records.findNamedIndex(
             clientRequest,
             queue,
             request.getPartition(),

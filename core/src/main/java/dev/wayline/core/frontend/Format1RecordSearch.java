@@ -24,20 +24,26 @@ final class Format1RecordSearch {
   private final SequencedSet<RootId> upgradedRoots = new LinkedHashSet<>();
 
   /**
-   * Reports the index of the partition that a request names. Release 0.1.0 took {@code number}
-   * modulo the queue's count, and its request IDs had no time.
+   * Reports the index of the partition that a request names, once its root may be used. Release
+   * 0.1.0 took {@code number} modulo the queue's count, and its request IDs had no time.
    */
   void findNamedIndex(
       ClientRequest clientRequest, QueueRoutes queue, int number, IntConsumer onIndex) {
     int index = queue.fromPublicNumber(number);
     int format1Index = queue.selectInitialPartition(number);
     boolean mayHaveRecord =
-        format1Index != index && clientRequest.createRecordKey(0).getTimeMs() == 0;
+        format1Index != index
+            && !queue.isInShard(format1Index)
+            && clientRequest.createRecordKey(0).getTimeMs() == 0;
     findRecord(
         clientRequest,
         queue,
         mayHaveRecord ? IntStream.of(format1Index) : IntStream.empty(),
-        hasRecord -> onIndex.accept(hasRecord ? format1Index : index));
+        hasRecord -> {
+          int first = hasRecord ? format1Index : index;
+          PartitionCaller.reserveShards(
+              clientRequest, queue, first + 1, () -> onIndex.accept(first));
+        });
   }
 
   /**
@@ -57,11 +63,7 @@ final class Format1RecordSearch {
   private void findRecord(
       ClientRequest clientRequest, QueueRoutes queue, IntStream indexes, Consumer<Boolean> onDone) {
     List<Integer> candidates =
-        indexes
-            .filter(index -> !queue.isInShard(index))
-            .filter(index -> !upgradedRoots.contains(queue.getRoot(index)))
-            .boxed()
-            .toList();
+        indexes.filter(index -> !upgradedRoots.contains(queue.getRoot(index))).boxed().toList();
     if (candidates.isEmpty()) {
       onDone.accept(false);
       return;

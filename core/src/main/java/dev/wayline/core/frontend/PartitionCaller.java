@@ -18,7 +18,6 @@ import dev.wayline.core.proto.RootRef;
 import dev.wayline.core.proto.ShardCounts;
 import dev.wayline.core.queue.relay.PartitionLocality;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Sends a request's commands to partitions, and follows their redirects. */
@@ -35,7 +34,6 @@ final class PartitionCaller {
   private static final int MIGRATION_DIVISOR = 4;
 
   private final QueueDirectory directory;
-  private final Format1RecordSearch format1Records = new Format1RecordSearch();
 
   /** Receives the reply of the partition that has not redirected a command. */
   interface Callback {
@@ -116,16 +114,6 @@ final class PartitionCaller {
             update,
             clientRequest.onSuccess(
                 _ -> reserveShards(clientRequest, queue, partitionCount, onReserved)));
-  }
-
-  /** Reports the index of the partition that a request names. */
-  void findNamedIndex(
-      ClientRequest clientRequest, QueueRoutes queue, int number, IntConsumer onIndex) {
-    format1Records.findNamedIndex(
-        clientRequest,
-        queue,
-        number,
-        index -> reserveShards(clientRequest, queue, index + 1, () -> onIndex.accept(index)));
   }
 
   /** Sends a command to one partition. */
