@@ -14,6 +14,7 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.proto.Reply;
 import dev.wayline.core.queue.admin.CancelCleaner;
 import dev.wayline.core.queue.admin.GroupRedriver;
+import dev.wayline.core.queue.admin.MessageGroupSearch;
 import dev.wayline.core.queue.admin.PartitionAdministration;
 import dev.wayline.core.queue.admin.QueueReopener;
 import dev.wayline.core.queue.delivery.ConsumerQueue;
@@ -98,6 +99,9 @@ final class PartitionMachine {
             load,
             mover,
             new ItemStager(root, partition),
+            (sequences, onGroups, onFailure) ->
+                MessageGroupSearch.findGroups(
+                    partition, consumers.scheduler, sequences, onGroups, onFailure),
             this::updateQueue);
     settlement = consumers.settlement;
 

@@ -32,7 +32,9 @@ import dev.wayline.core.table.StoredRows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups and unique IDs that were stored at feature level 3. */
 @ParameterizedClass
@@ -161,9 +163,31 @@ final class GroupUpgradeTest {
     assertThat(groups.enqueueTasks(GROUP, "a").getEnqueue().getDuplicateIndexesList()).hasSize(1);
   }
 
-  @Test
-  void olderUniqueIdIsRefusedInAnOlderGroupWithItsOwnMessages() {
+  @ParameterizedTest
+  @ValueSource(strings = {"ready", "in flight", "dead"})
+  void olderUniqueIdIsRefusedInAnOlderGroupWithItsOwnMessages(String state) {
     groups.enqueueTasks(GROUP, "a");
+    if (state.equals("dead")) {
+      groups.createDeadLetters(QUEUE, 1);
+    }
+    groups.sendCall(groups.newPlainGroup("other"));
+    groups.enqueueTasks("other", "b");
+    upgradeServers();
+    if (state.equals("in flight")) {
+      assertThat(groups.dequeueTask().getGroup()).isEqualTo(GROUP);
+    }
+
+    Response response = groups.enqueueTasks("other", "a");
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
+    assertThat(groups.enqueueTasks("other", "b").getEnqueue().getDuplicateIndexesList()).hasSize(1);
+  }
+
+  /** No row names the group of a message that has left its queue. */
+  @Test
+  void olderUniqueIdOfARemovedMessageIsRefusedInAnOlderGroupWithItsOwnMessages() {
+    groups.enqueueTasks(GROUP, "a");
+    groups.sendCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
     groups.sendCall(groups.newPlainGroup("other"));
     groups.enqueueTasks("other", "b");
     upgradeServers();

@@ -152,7 +152,8 @@ final class MessageFinder {
     partition.effects.scheduleTask(1, this::resume);
   }
 
-  private void readFoundRows() {
+  /** Ends the search with the rows that it has found so far. */
+  void readFoundRows() {
     partition.table.readPaged(
         reader -> readRows(reader, foundKeys), listener::onRowsFound, listener::onFailure);
   }

@@ -31,6 +31,7 @@ import dev.wayline.core.runtime.Outcomes;
 import dev.wayline.core.runtime.RootView;
 import dev.wayline.core.task.KeyClient;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,7 +55,14 @@ public final class Enqueuer {
   private final ItemStager stager;
   private final MessageMover mover;
   private final Consumer<QueueEntry> onQueueEntry;
+  private final GroupFinder groupFinder;
   private int waitingCallCount;
+
+  /** Reports the groups of those messages that the partition still has, by sequence number. */
+  public interface GroupFinder {
+    void findGroups(
+        Set<Long> sequences, Consumer<Map<Long, String>> onGroups, Consumer<Failure> onFailure);
+  }
 
   public Enqueuer(
       Partition partition,
@@ -63,6 +71,7 @@ public final class Enqueuer {
       LoadReporter load,
       MessageMover mover,
       ItemStager stager,
+      GroupFinder groupFinder,
       Consumer<QueueEntry> onQueueEntry) {
     this.mover = mover;
     this.partition = partition;
@@ -75,6 +84,7 @@ public final class Enqueuer {
     appender = new BatchAppender(partition, consumers.scheduler, mover);
     arrivalLimit = new ArrivalLimit(partition, consumers.scheduler);
     this.stager = stager;
+    this.groupFinder = groupFinder;
   }
 
   public boolean isIdle() {
@@ -148,9 +158,9 @@ public final class Enqueuer {
   /**
    * The messages are stored inline, because no other enqueue may run between lookup and commit.
    *
-   * @param excludedGroups null until a duplicate has required a join
+   * @param evidence null until a duplicate has required a join
    */
-  private void appendUniqueMessages(CallView call, @Nullable Set<String> excludedGroups) {
+  private void appendUniqueMessages(CallView call, UniqueIds.@Nullable GroupEvidence evidence) {
     UniqueIds ids = new UniqueIds(partition, call.getCommand().getEnqueue());
     Consumer<Failure> onFailure =
         failure -> {
@@ -162,18 +172,25 @@ public final class Enqueuer {
         call,
         batches -> {
           Set<String> groups = ids.listGroupsToJoin();
-          if (excludedGroups == null && !groups.isEmpty()) {
+          if (evidence == null && !groups.isEmpty()) {
+            Set<Long> originals = ids.listOriginalsWithoutGroup();
             partition.groups.findGroupsWithoutOlderMessages(
                 groups,
-                found -> {
-                  waitingCallCount--;
-                  appendUniqueMessages(call, found);
-                },
+                excludedGroups ->
+                    groupFinder.findGroups(
+                        excludedGroups.containsAll(groups) ? Set.of() : originals,
+                        found -> {
+                          waitingCallCount--;
+                          appendUniqueMessages(
+                              call, new UniqueIds.GroupEvidence(excludedGroups, found));
+                        },
+                        onFailure),
                 onFailure);
             return;
           }
           waitingCallCount--;
-          Outcome conflict = ids.findConflict(requireNonNullElse(excludedGroups, Set.of()));
+          Outcome conflict =
+              ids.findConflict(requireNonNullElse(evidence, UniqueIds.GroupEvidence.NONE));
           if (conflict != null) {
             applyOnce(call, () -> conflict);
           } else if (!partition.mayStore(batches)) {

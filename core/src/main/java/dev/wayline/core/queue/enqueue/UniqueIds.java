@@ -44,6 +44,16 @@ final class UniqueIds {
   private final Command.Enqueue enqueue;
   private BitSet duplicateIndexes = new BitSet(0);
 
+  /**
+   * What is known of the originals of IDs without a stored group.
+   *
+   * @param excludedGroups those that cannot have such an original
+   * @param groupsBySequence those of the originals that were found
+   */
+  record GroupEvidence(Set<String> excludedGroups, Map<Long, String> groupsBySequence) {
+    static final GroupEvidence NONE = new GroupEvidence(Set.of(), Map.of());
+  }
+
   UniqueIds(Partition partition, Command.Enqueue enqueue) {
     this.retained = partition.retained;
     this.prefix = partition.getRowPrefix(RowKind.UNIQUE_ID);
@@ -87,23 +97,34 @@ final class UniqueIds {
     return groups;
   }
 
-  /**
-   * Returns a refusal if a duplicate names a group that would not wait for its original.
-   *
-   * @param excludedGroups those that cannot have the original of an ID without a stored group
-   */
-  @Nullable Outcome findConflict(Set<String> excludedGroups) {
+  /** Returns the originals whose groups a duplicate must match, and their IDs' rows lack. */
+  Set<Long> listOriginalsWithoutGroup() {
+    Set<Long> sequences = new LinkedHashSet<>(0);
+    for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
+      Entry row = retained.findRow(toRowKey(id));
+      if (row != null && !getGroup(id).isEmpty() && !row.hasOriginalGroup()) {
+        sequences.add(row.getOriginalSequence());
+      }
+    }
+    return sequences;
+  }
+
+  /** Returns a refusal if a duplicate names a group that would not wait for its original. */
+  @Nullable Outcome findConflict(GroupEvidence evidence) {
     Map<Digest, String> firstGroups = new HashMap<>();
     for (Command.UniqueId id : enqueue.getUniqueIdsList()) {
       String group = getGroup(id);
       Entry row = retained.findRow(toRowKey(id));
       String originalGroup = firstGroups.computeIfAbsent(UniqueIdRules.getDigest(id), _ -> group);
       if (row != null) {
-        originalGroup = row.hasOriginalGroup() ? row.getOriginalGroup() : null;
+        originalGroup =
+            row.hasOriginalGroup()
+                ? row.getOriginalGroup()
+                : evidence.groupsBySequence.get(row.getOriginalSequence());
       }
       boolean isConflict =
           originalGroup == null
-              ? excludedGroups.contains(group)
+              ? evidence.excludedGroups.contains(group)
               : !group.isEmpty() && !group.equals(originalGroup);
       if (isConflict) {
         Outcome.Builder refusal =
