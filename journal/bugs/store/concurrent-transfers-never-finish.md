@@ -40,6 +40,9 @@ Renewals beside the last four rows all succeeded.
 | 8 concurrent writes | 1.33, 1.29, 1.38 | 1.45, 1.39, 1.29 |
 | 8 concurrent reads | 0.79, 0.94, 0.80 | 0.79, 0.80, 0.74 |
 
+With the final values, the 14 writes took 35 s alone, and 54 and 44 s (with three `UNAVAILABLE` in the first) while four such runs shared three cores. The 16 reads took 40 s, and the enqueues in `packed` 63 s.
+Without a limit on the link, 12 writes in turn took 3.24, 2.90 and 2.41 s against 2.73, 2.83 and 2.81 s in 0.5.0, and 8 concurrent ones 1.35, 1.17 and 0.96 s against 1.21 s each time.
+
 A new server starts with a window of 8 MiB, so its first large transfers take one more round trip. A reader that used to wait on a full link can now get `OVERLOADED`.
 While a link is full, a renewal in a shard with a large batch waits for that commit's turn.
 
