@@ -3,11 +3,16 @@ package dev.wayline.store;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.wayline.cluster.ClusterOptions;
 import dev.wayline.cluster.ClusterOptions.StoreAccess;
 import dev.wayline.cluster.LocalCluster;
+import dev.wayline.core.port.ObjectStore.Found;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
+import dev.wayline.core.port.ObjectStore.Unconditional;
+import dev.wayline.core.port.ObjectStore.Written;
 import dev.wayline.integration.support.Waits;
 import dev.wayline.simulator.model.Faults;
 import java.net.URI;
@@ -17,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -93,6 +99,28 @@ final class RoutingCheckTest {
     assertThat(findMismatch("a")).get().asString().contains("newer format version");
   }
 
+  /** A known issue, expected to fail: the ID has no checksum, so the option gets the blame. */
+  @Test
+  void damagedEndpointIdIsCorrectedOrReportedAsDamaged() {
+    assertThat(findMismatch("a")).isEmpty();
+    byte[] id;
+    try (TestClient client = openClient("a")) {
+      id = ((Found) client.store.get("endpoint/id", null).join()).body().toByteArray();
+    }
+    replaceEndpointId(id);
+    assertThat(findMismatch("a")).isEmpty();
+
+    id[20] ^= 1;
+    replaceEndpointId(id);
+
+    Optional<String> mismatch = findMismatch("a");
+    assertThatThrownBy(
+            () -> mismatch.ifPresent(reason -> assertThat(reason).contains("damaged")),
+            "the known issue is fixed")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("Expected failure of a known issue");
+  }
+
   @Test
   void serverExitsWhenItsEndpointsAreInAnotherOrder() {
     assertThat(findMismatch("ab")).isEmpty();
@@ -117,6 +145,14 @@ final class RoutingCheckTest {
           }
         });
     return acceptedLists;
+  }
+
+  private void replaceEndpointId(byte[] id) {
+    try (TestClient client = openClient("a")) {
+      assertThat(
+              client.store.put("endpoint/id", ByteString.copyFrom(id), new Unconditional()).join())
+          .isInstanceOf(Written.class);
+    }
   }
 
   private Optional<String> findMismatch(String list) {

@@ -15,4 +15,13 @@ final class KnownIssue {
         .isInstanceOf(AssertionError.class);
     Assumptions.abort("Expected failure of a known issue");
   }
+
+  /** Without the bug's trigger, the test is a control, and {@code assertion} must pass. */
+  static void expectFailureIf(boolean hasTrigger, Runnable assertion) {
+    if (hasTrigger) {
+      expectFailure(assertion::run);
+    } else {
+      assertion.run();
+    }
+  }
 }
