@@ -33,7 +33,7 @@ The first test set `partitions` to 1, which is only a minimum; `max_in_flight` k
 **Test.** `BlockedKeyMemoryTest`. Five of its six cases failed before, in both layouts; the sixth guards the fairness. `BlockedPriorityTest.unblockedTasksFollowAHigherPriorityOnAFullServer` was an expected failure.
 
 Real servers of 0.5.0 wrote such a bucket in each layout, with heaps of 256 MiB. On the same heap the fixed servers purged a copy in about a second, drained another, and read all 640 unrelated states.
-That drain began at about 20 tasks a second for half a minute in `packed`, probably because each key's first task needed a read of its own.
+At first that drain ran at 30 tasks a second for over two minutes in `objects`, because the first task of each key needed a read of its own. Reading the next 128 keys ahead shortened that phase to about half a minute, in one run each.
 
 With heaps of 4,900 MiB, in `packed`, 2 million keys with five tasks each drained completely in one run. It had stopped after 1.19 million tasks before.
 

@@ -352,8 +352,19 @@ public final class BlockedTasks {
     } else if (key.state == State.UNBLOCKED && !key.getSubqueues().selectCursor().isLoading()) {
       unblockedKeys.remove(key);
       updatePriority(key);
+    } else if (key.state == State.UNBLOCKED) {
+      readAhead(key);
     }
     return task;
+  }
+
+  /** After a load, each key's first task needs a read. In turn, each reply would get one task. */
+  private static void readAhead(BusyKey first) {
+    BusyKey key = requireNonNull(first.next);
+    for (int count = 0; count < MIN_OPEN_KEY_COUNT && !key.equals(first); count++) {
+      var _ = key.getSubqueues().selectCursor().subqueue.peekEntry();
+      key = requireNonNull(key.next);
+    }
   }
 
   /** Returns the range that has every key's subqueue, unless all are empty. */
