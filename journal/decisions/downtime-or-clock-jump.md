@@ -23,7 +23,7 @@ The host's boot ID and uptime do not separate them either. After a reboot they s
 ## What this does not cover
 
 - One clock that is ahead is [detected](store-date-header.md), unless the bucket has no saved time and the lead is under 30 s. There, a server that is 20 s ahead of a correct store has the same readings as a correct server with a store that is 20 s behind.
-  A root's modification time would separate these, except after a restore. An earlier version read it from listings, which may be wrong, and was [replaced](store-date-header.md). So that case is open, not impossible.
+  A root's modification time would separate these, except after a restore. An earlier version read it from listings, which may be wrong, and was [replaced](store-date-header.md). So that case is open, not impossible: `restartWithClocksSlightlyAheadBeforeTheFirstSaveKeepsAnExistingDelay` is expected to fail.
   It needs a stop within a bucket's first 2 s, or data from before 0.4.0, or a backup from below feature level 4.
 
 ## The choice

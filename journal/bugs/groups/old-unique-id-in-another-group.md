@@ -26,5 +26,5 @@ The [earlier entry](groups-finish-after-rollback-or-upgrade.md) expected a scan 
 
 Neither of these is impossible, and neither was attempted:
 
-- The original has moved to another partition, or lies beyond those 64 steps. Finding it needs a search of every partition that outlasts an attempt.
+- The original has moved to another partition, or lies beyond those 64 steps. Finding it needs a search of every partition that outlasts an attempt. `olderUniqueIdOfAMovedMessageIsRefusedInAnOlderGroupWithItsOwnMessages` is expected to fail.
 - After a rollback, a group under a lost name is created, closed and ended without a duplicate, before any surviving member has been loaded. `recover` would have to mark the names that members still count.

@@ -18,7 +18,7 @@ The shard then has no keys and a retired partition, as after a halving, and reco
 | Delay doublings after such a request | One outdated consumer would stop all growth |
 
 **Cost.** The limit never falls, and scans, key expiry and backups visit every shard below it. After a restore that is at most what the old bucket had. But a caller that makes up one of
-the 4,096 numbers from 2^30 on as `partition`, or a count's code, can raise it to 4,096, which an idle server then confirms at two writes a second. Below feature level 4 such a request gets `UNAVAILABLE`.
+the 4,096 numbers from 2^30 on as `partition`, or a count's code, can raise it to 4,096, and each scan then writes every shard: three idle simulated servers made 4,485 writes in the next five minutes, in place of 320, and 290 in each of the two periods after that. Below feature level 4 such a request gets `UNAVAILABLE`.
 A server of 0.5.0 still uses the old mapping, so such a request can be applied twice if its attempts reach both releases.
 
 **Tests.** `OutdatedPartitionNumberTest`, of whose 10 cases 8 failed before. The tester's script now adds 20 messages.

@@ -67,6 +67,18 @@ final class ColdStartClockTest {
     assertDeliveredOnTime();
   }
 
+  /** The readings equal those of correct clocks beside a store whose clock is behind. */
+  @Test
+  void restartWithClocksSlightlyAheadBeforeTheFirstSaveKeepsAnExistingDelay() {
+    startWithoutSavingClocks();
+    enqueueDelayedMessage();
+
+    restartServers(STORE_LAG_MILLIS);
+
+    List<Delivery> deliveries = script.dequeueMessages(newDequeue(QUEUE).setWaitMs(15_000));
+    expectFailure(() -> assertThat(deliveries).isEmpty());
+  }
+
   @Test
   void startAtANewAddressBeforeTheFirstSaveKeepsAnExistingDelay() {
     startWithoutSavingClocks();

@@ -16,8 +16,10 @@ import dev.wayline.api.v1.GroupStatus;
 import dev.wayline.api.v1.ListGroupsRequest;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListedMessage;
+import dev.wayline.api.v1.NewMessage;
 import dev.wayline.api.v1.PauseQueueRequest;
 import dev.wayline.api.v1.PurgeQueueRequest;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RedriveGroupRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
@@ -30,6 +32,7 @@ import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.Row;
 import dev.wayline.core.table.StoredRows;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,10 +45,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class GroupUpgradeTest {
   private static final String GROUP = "night";
 
+  private final Layout layout;
   private final ScriptedCluster script;
   private final GroupScript groups;
 
   GroupUpgradeTest(Layout layout) {
+    this.layout = layout;
     script = new ScriptedCluster(layout, Cluster::useRelease04);
     groups = new GroupScript(script);
     groups.sendCall(groups.newPlainGroup(GROUP));
@@ -181,6 +186,37 @@ final class GroupUpgradeTest {
 
     assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
     assertThat(groups.enqueueTasks("other", "b").getEnqueue().getDuplicateIndexesList()).hasSize(1);
+  }
+
+  /** In {@code objects}, this batch is spread over partitions, and only the first is searched. */
+  @Test
+  void olderUniqueIdOfAMovedMessageIsRefusedInAnOlderGroupWithItsOwnMessages() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(4));
+    List<NewMessage> tasks =
+        IntStream.range(0, 2_000)
+            .mapToObj(
+                index ->
+                    script.createMessage("key" + index).toBuilder()
+                        .setGroup(GROUP)
+                        .setUniqueId("id" + index)
+                        .build())
+            .toList();
+    script.createEnqueue(QUEUE, tasks).awaitSuccess();
+    groups.sendCall(groups.newPlainGroup("other"));
+    groups.enqueueTasks("other", "b");
+    upgradeServers();
+
+    List<FailureCode> codes =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index -> groups.enqueueTasks("other", "id" + 100 * index).getFailure().getCode())
+            .toList();
+
+    if (layout == Layout.OBJECTS) {
+      KnownIssue.expectFailure(() -> assertThat(codes).containsOnly(FailureCode.INVALID_ARGUMENT));
+    } else {
+      assertThat(codes).containsOnly(FailureCode.INVALID_ARGUMENT);
+    }
   }
 
   /** No row names the group of a message that has left its queue. */
