@@ -6,6 +6,7 @@ import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.migration.stored.Format1Records;
 import dev.wayline.core.objectstore.Digests;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
@@ -25,7 +26,16 @@ public final class Deduplicator {
   private final RootClock clock;
   private final Effects effects;
 
-  Deduplicator(Storage storage, RequestRecords records, RootClock clock, Effects effects) {
+  /** The modulus of {@code Outcome.key_tag}, or 0 in a root whose records never move. */
+  private final int maxShardCount;
+
+  Deduplicator(
+      Storage storage,
+      RequestRecords records,
+      RootClock clock,
+      Effects effects,
+      int maxShardCount) {
+    this.maxShardCount = maxShardCount;
     this.storage = storage;
     this.records = records;
     this.clock = clock;
@@ -84,7 +94,7 @@ public final class Deduplicator {
     }
     // A refusal is recorded too, since a proxy can have copied even a first attempt.
     outcome = addCondition(outcome, call.getCommand());
-    records.addRecord(request, outcome, clock.getMillis());
+    records.addRecord(request, addKeyTag(outcome, call.getCommand().getKey()), clock.getMillis());
     return outcome;
   }
 
@@ -100,8 +110,16 @@ public final class Deduplicator {
     if (hasFutureTime(request) || records.isBelowHorizon(request)) {
       return Outcome.getDefaultInstance();
     }
-    records.addRecord(request, outcome, clock.getMillis());
+    records.addRecord(request, addKeyTag(outcome, ""), clock.getMillis());
     return outcome;
+  }
+
+  private Outcome addKeyTag(Outcome outcome, String key) {
+    if (maxShardCount == 0 || !storage.featureLevel().isActive(FeatureLevel.RELEASE_0_6)) {
+      return outcome;
+    }
+    int tag = key.isEmpty() ? 0 : 1 + Math.floorMod(Digests.hashText(key).high(), maxShardCount);
+    return outcome.toBuilder().setKeyTag(tag).build();
   }
 
   /** A refusal for a write's conditions would be false for the same write with other conditions. */

@@ -13,6 +13,7 @@ import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.KeyRanges;
 import dev.wayline.core.objectstore.PayloadReader.Extent;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.proto.Entry;
@@ -126,7 +127,13 @@ public final class Root implements RootView, Effects.Host {
             content.getTable().getExpiries(),
             this::requestCommit,
             this::expireRow);
-    deduplicator = new Deduplicator(storage, content.getRecords(), clock, effects);
+    deduplicator =
+        new Deduplicator(
+            storage,
+            content.getRecords(),
+            clock,
+            effects,
+            id.kind() == RootRef.Kind.SHARD ? ShardMap.computeMaxCount(context.format()) : 0);
     compactor = new Compactor(content, storage, scope, this::onCompacted);
     term = version.getSequence() + 1;
     timeFloor = new TimeFloor(version, storage.readClocks());

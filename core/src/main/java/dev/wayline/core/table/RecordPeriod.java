@@ -5,6 +5,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.wayline.api.v1.FailureCode;
+import dev.wayline.core.objectstore.KeyRanges;
+import dev.wayline.core.proto.KeyRange;
 import dev.wayline.core.proto.Outcome;
 import dev.wayline.core.proto.Payload;
 import dev.wayline.core.proto.RecordLog;
@@ -120,7 +122,7 @@ final class RecordPeriod {
         cell = findCell(request, getNextCell(cell))) {
       Outcome outcome = readOutcome(getOffset(cell) + OUTCOME_OFFSET);
       if (!hasPublicFingerprints || readFingerprint(getOffset(cell)) == request.getFingerprint()) {
-        return outcome.toBuilder().clearOperation().build();
+        return outcome.toBuilder().clearOperation().clearKeyTag().build();
       }
       // Below feature level 4, neither has an operation, and an ID has one scope for all.
       hasConflict |=
@@ -234,6 +236,13 @@ final class RecordPeriod {
 
   private int getOffset(int cell) {
     return (index[cell] & POSITION_MASK) - 1;
+  }
+
+  /** Returns whether a command on a key in {@code range} may need the record at {@code offset}. */
+  boolean isRecordInRange(int offset, KeyRange range) {
+    Outcome outcome = readOutcome(offset + OUTCOME_OFFSET);
+    return !outcome.hasKeyTag()
+        || (outcome.getKeyTag() > 0 && KeyRanges.containsHash(range, outcome.getKeyTag() - 1L));
   }
 
   private int readFingerprint(int offset) {

@@ -125,7 +125,8 @@ public final class RequestRecords {
 
   /**
    * Adds about {@code maxBytes} of the records after {@code position} to {@code page}, and advances
-   * {@code position}. Returns whether none remains. A record does not name its key, so all move.
+   * {@code position}. Returns whether none remains. It omits those whose {@code key_tag} is outside
+   * the page's range, or else each doubling of the shard count would double the records.
    */
   public boolean exportRecords(
       RecordPosition.Builder position, int maxBytes, long clockMillis, KeyPage.Builder page) {
@@ -139,12 +140,17 @@ public final class RequestRecords {
       int start =
           period.getFirstClockMillis() == position.getFirstClockMs() ? position.getOffset() : 0;
       int end = start;
+      ByteString.Output selected = ByteString.newOutput();
       while (end < log.size() && end - start < remainingBytes) {
-        end += RecordPeriod.getRecordBytes(log, end);
+        int recordBytes = RecordPeriod.getRecordBytes(log, end);
+        if (period.isRecordInRange(end, page.getMove().getRange())) {
+          selected.write(log.substring(end, end + recordBytes).toByteArray(), 0, recordBytes);
+        }
+        end += recordBytes;
       }
-      if (end > start) {
+      if (selected.size() > 0) {
         page.addRecordsBuilder()
-            .setData(log.substring(start, end))
+            .setData(selected.toByteString())
             .setMaxRequestTimeMs(period.getMaxRequestTimeMillis())
             .setAgeMs(Math.max(0, clockMillis - period.getLastClockMillis()));
       }
