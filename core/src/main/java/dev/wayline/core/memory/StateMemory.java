@@ -43,6 +43,7 @@ public final class StateMemory {
   private final MemoryPool followUpPool;
   private final MemoryPool listingPool;
   private final MemoryPool relayPool;
+  private final MemoryPool partitionPool;
   private final MemoryPool taskErrorPool;
   private final LoadLimit loadLimit;
   private final TenantUsage tenants;
@@ -62,6 +63,7 @@ public final class StateMemory {
     this.listingPool = new MemoryPool(Math.max(budgetBytes / 4, 4L * Limits.MAX_BATCH_BYTES));
     this.relayPool = new MemoryPool(Math.max(budgetBytes / 8, Limits.MAX_BATCH_BYTES));
     this.taskErrorPool = new MemoryPool(budgetBytes / 16);
+    this.partitionPool = new MemoryPool(budgetBytes / 3);
     this.loadLimit = new LoadLimit(2 * budgetBytes, usedBytes::get);
     this.tenants = new TenantUsage(budgetBytes);
     // No flush frees a staged value, and each renewal of its lease copies it several times.
@@ -130,6 +132,11 @@ public final class StateMemory {
   /** Returns the pool of the errors that a frontend's nacks send to each task's key. */
   public MemoryPool getTaskErrorPool() {
     return taskErrorPool;
+  }
+
+  /** Returns the part of the budget that partitions use, plus those that relays are loading. */
+  public MemoryPool getPartitionPool() {
+    return partitionPool;
   }
 
   public LoadLimit getLoadLimit() {
@@ -233,6 +240,19 @@ public final class StateMemory {
   public boolean tryAdmitFanOut(int destinationCount, long nowMillis) {
     return destinationCount <= MAX_UNLIMITED_DESTINATION_COUNT
         || fanOutReserve.tryTakeBytes(destinationCount * DESTINATION_BYTES, nowMillis);
+  }
+
+  /**
+   * Admits a relay that loads several partitions. It does not wait for the whole budget, which the
+   * outgoing follow-ups themselves can fill.
+   */
+  public boolean tryAdmitPartitions(long byteCount, long nowMillis) {
+    return hasPartitionSpace() || normalReserve.tryTakeBytes(byteCount, nowMillis);
+  }
+
+  /** While this is false, idle partitions must be evicted. */
+  public boolean hasPartitionSpace() {
+    return partitionPool.hasSpace(0, 1);
   }
 
   /** Admits a step that adds memory to admitted work: a task's key, or a staged value. */

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -46,6 +47,7 @@ public final class Inbox {
   private final RootView root;
   private final Effects effects;
   private final Predicate<DataObject> isAdopted;
+  private final BiPredicate<CallView, List<String>> loadAdmission;
   private final Join.Step<String, PartitionMachine> partitionLoader;
 
   /** The mark keys of the sources for which items are being written. */
@@ -57,7 +59,9 @@ public final class Inbox {
   Inbox(
       RootView root,
       Predicate<DataObject> isAdopted,
+      BiPredicate<CallView, List<String>> loadAdmission,
       Join.Step<String, PartitionMachine> partitionLoader) {
+    this.loadAdmission = loadAdmission;
     this.root = root;
     this.isAdopted = isAdopted;
     this.effects = root.getEffects();
@@ -94,6 +98,13 @@ public final class Inbox {
         marks -> {
           long changeCount = root.getTable().getChangeCount();
           RelayRules.Selection selection = RelayRules.selectNewParts(relays, markKeys, marks);
+          if (!loadAdmission.test(
+              call,
+              Lists.transform(selection.partsByQueue(), parts -> parts.getFirst().getQueue()))) {
+            effects.sendFailure(
+                call, FailureCode.OVERLOADED, "exceeds the server's memory for partitions");
+            return;
+          }
           Join.<List<Part>, Arrival>runAll(
               selection.partsByQueue(),
               (parts, onArrival, onFailure) ->

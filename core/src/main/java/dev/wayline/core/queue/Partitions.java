@@ -10,10 +10,12 @@ import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupCountsTable;
 import dev.wayline.core.group.GroupIds;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.port.MemoryPool;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Entry;
 import dev.wayline.core.proto.NewBatch;
@@ -24,6 +26,7 @@ import dev.wayline.core.queue.enqueue.BatchAppender.LocatedBatch;
 import dev.wayline.core.queue.relay.Outbox;
 import dev.wayline.core.retention.RetainedRows;
 import dev.wayline.core.runtime.Call;
+import dev.wayline.core.runtime.CallView;
 import dev.wayline.core.runtime.FanOutLimit;
 import dev.wayline.core.runtime.Root;
 import dev.wayline.core.runtime.StateMachine;
@@ -55,6 +58,7 @@ public final class Partitions implements StateMachine {
   private final RetainedRows retained;
   private final Outbox outbox;
   private final Inbox inbox;
+  private final MemoryPool.Reservation machineMemory;
   private final Map<Digest, PartitionMachine> machines = new LinkedHashMap<>();
   private final Queue<PartitionMachine> changedMachines = new ArrayDeque<>(1);
   private boolean isMaintenanceScheduled;
@@ -66,6 +70,8 @@ public final class Partitions implements StateMachine {
       GroupCountsTable groupCountsTable,
       RetainedRows retained) {
     this.root = root;
+    machineMemory = root.getStateMemory().getPartitionPool().openReservation();
+    root.getScope().addCloseListener(machineMemory::releaseAll);
 
     this.directory = directory;
     this.keys = keys;
@@ -76,6 +82,7 @@ public final class Partitions implements StateMachine {
         new Inbox(
             root,
             root.getStager()::isAdopted,
+            this::tryAdmitLoads,
             (queue, onLoaded, onFailure) ->
                 loadMachine(directory.getRoutes(queue).digest(), onLoaded, onFailure));
     Table table = root.getTable();
@@ -209,6 +216,24 @@ public final class Partitions implements StateMachine {
     return true;
   }
 
+  /** A relay with a few bytes for each of {@code queues} loads a partition for each. */
+  private boolean tryAdmitLoads(CallView call, List<String> queues) {
+    long loadCount = 0;
+    for (String queue : queues) {
+      loadCount += machines.containsKey(directory.getRoutes(queue).digest()) ? 0 : 1;
+    }
+    if (loadCount <= 1) {
+      return true;
+    }
+    StateMemory memory = root.getStateMemory();
+    long byteCount = loadCount * MACHINE_MEMORY_BYTES;
+    if (!memory.tryAdmitPartitions(byteCount, root.getMonotonicMillis())) {
+      return false;
+    }
+    root.getEffects().addReplyBytes(call, memory.getPartitionPool(), byteCount);
+    return true;
+  }
+
   private void loadMachine(
       Digest digest, Consumer<PartitionMachine> onLoaded, Consumer<Failure> onFailure) {
     PartitionMachine cached = machines.get(digest);
@@ -246,6 +271,7 @@ public final class Partitions implements StateMachine {
             changedMachines::add);
     machines.put(digest, machine);
     root.getMemory().addBytes(MACHINE_MEMORY_BYTES);
+    machineMemory.addBytes(MACHINE_MEMORY_BYTES);
     scheduleMaintenance();
     return machine;
   }
@@ -263,7 +289,8 @@ public final class Partitions implements StateMachine {
       if (root.getId().kind() == RootRef.Kind.SHARD
           && machine.isEvictable()
           && (machine.administration.isEmpty()
-              || root.getStorage().stateMemory().isUnderPressure())) {
+              || root.getStateMemory().isUnderPressure()
+              || !root.getStateMemory().hasPartitionSpace())) {
         evictMachine(machine);
       } else {
         machine.runMaintenance();
@@ -282,6 +309,7 @@ public final class Partitions implements StateMachine {
     machine.evict();
     machines.remove(machine.getDigest());
     root.getMemory().addBytes(-MACHINE_MEMORY_BYTES);
+    machineMemory.addBytes(-MACHINE_MEMORY_BYTES);
   }
 
   private PartitionMachine getMachine(Digest digest) {
