@@ -4,8 +4,11 @@ import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wayline.api.v1.AcquireRequest;
+import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RenewRequest;
+import dev.wayline.api.v1.Request;
 import dev.wayline.core.port.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,45 @@ final class KnownCapacityIssuesTest {
             .filter(object -> object.name().contains("/witness/"))
             .count();
     expectFailure(() -> assertThat(rollbackMarkerCount).isLessThanOrEqualTo(3));
+  }
+
+  /** The IDs exceed the cache, so each 256 of them need a round of store reads. */
+  @Test
+  void concurrentRepeatsOfManyUniqueIdsSucceed() {
+    script.cluster.setScenario(script.cluster.getScenario().withMemory(64 << 20, 64 << 10));
+    script.configureQueue(QueueSettings.newBuilder().setMaxInFlight(1));
+    for (int start = 0; start < 100_000; start += 1000) {
+      assertThat(script.sendUnrecorded(createUniqueEnqueue(start, 1000)).hasEnqueue()).isTrue();
+    }
+    leaveOneServer(64 << 20);
+
+    List<Integer> finishedStarts = new ArrayList<>();
+    for (int start = 0; start < 80_000; start += 10_000) {
+      repeatUntilSuccess(start, finishedStarts);
+    }
+    script.scheduler.runUntil(() -> finishedStarts.size() >= 2, 30_000);
+
+    expectFailure(() -> assertThat(finishedStarts).hasSizeGreaterThanOrEqualTo(2));
+  }
+
+  private void repeatUntilSuccess(int start, List<Integer> finishedStarts) {
+    script.startUnrecorded(
+        createUniqueEnqueue(start, 10_000),
+        response -> {
+          if (response.hasEnqueue()) {
+            finishedStarts.add(start);
+          } else {
+            repeatUntilSuccess(start, finishedStarts);
+          }
+        });
+  }
+
+  private static Request.Builder createUniqueEnqueue(int start, int count) {
+    Request.Builder request = Request.newBuilder();
+    var enqueue = request.getEnqueueBuilder().setQueue(ScriptedCluster.QUEUE);
+    IntStream.range(start, start + count)
+        .forEach(index -> enqueue.addMessagesBuilder().setUniqueId("id" + index));
+    return request;
   }
 
   private void startRenewal(String key) {
