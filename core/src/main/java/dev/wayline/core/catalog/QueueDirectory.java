@@ -49,6 +49,10 @@ public final class QueueDirectory {
     return Command.newBuilder().setQueue(QueueEntry.newBuilder().setName(name));
   }
 
+  public boolean isCached(String name) {
+    return cache.containsKey(name);
+  }
+
   /** Returns the cached routes, or else routes whose entry has only the name. */
   public QueueRoutes getRoutes(String name) {
     QueueRoutes cached = cache.get(name);

@@ -37,6 +37,9 @@ final class ClientRequest implements Cancellable {
 
   private static final int MIN_LONG_POLL_MILLIS = 1000;
 
+  /** A command with its call, timer, callbacks and reply. */
+  private static final long COMMAND_MEMORY_BYTES = 1500;
+
   private static final Reply DISCONNECTED =
       Outcomes.createFailureReply(
           FailureCode.UNAVAILABLE, "The client's connection has closed; retry");
@@ -52,6 +55,7 @@ final class ClientRequest implements Cancellable {
   private final int requestedTimeoutMillis;
   private long arrivalMillis;
   private int waitMillis;
+  private int openCommandCount;
 
   private OptionalInt fingerprint = OptionalInt.empty();
   private CallerScope scope = CallerScope.UNRESTRICTED;
@@ -200,6 +204,35 @@ final class ClientRequest implements Cancellable {
     return isReserved;
   }
 
+  /**
+   * Reserves the memory of {@code commandCount} concurrent commands and their replies. It may use
+   * more of the pool than listings, and a fan-out of any size fits if it is alone.
+   *
+   * @return the refusal, which does not end the attempt, or null
+   */
+  @Nullable Failure reserveFanOut(int commandCount) {
+    return reserveFanOut(commandCount, /* commandBytes= */ 0);
+  }
+
+  /** As {@link #reserveFanOut(int)}, for large commands. */
+  @Nullable Failure reserveFanOut(int commandCount, int commandBytes) {
+    // The request's own reservation covers one command.
+    if (commandCount <= 1 || isFinished) {
+      return null;
+    }
+    MemoryPool pool = storage.stateMemory().getListingPool();
+    if (responseMemory == null) {
+      responseMemory = pool.openReservation();
+    }
+    long byteCount =
+        Math.min(commandCount * (COMMAND_MEMORY_BYTES + commandBytes), pool.getCapacityBytes() / 2);
+    return responseMemory.tryGrowTo(byteCount, /* maxFraction= */ 0.75)
+        ? null
+        : Failures.create(
+            FailureCode.OVERLOADED,
+            "Too many requests to many partitions or queues are in progress; retry");
+  }
+
   Storage getStorage() {
     return storage;
   }
@@ -315,7 +348,28 @@ final class ClientRequest implements Cancellable {
     if (pollCancelReason == Reason.DISCONNECTION) {
       loop.execute(() -> onReply.accept(DISCONNECTED));
     } else {
-      openWait = sender.sendCommand(command, arrivalMillis, pollCancelReason != null, onReply);
+      openWait =
+          sender.sendCommand(
+              command,
+              arrivalMillis,
+              pollCancelReason != null,
+              responseMemory == null ? onReply : holdMemoryUntil(onReply));
+    }
+  }
+
+  /** The first failure of a fan-out ends the attempt, while its other commands are still open. */
+  private Consumer<Reply> holdMemoryUntil(Consumer<Reply> onReply) {
+    openCommandCount++;
+    return reply -> {
+      openCommandCount--;
+      releaseUnusedMemory();
+      onReply.accept(reply);
+    };
+  }
+
+  private void releaseUnusedMemory() {
+    if (responseMemory != null && isFinished && openCommandCount == 0) {
+      responseMemory.releaseAll();
     }
   }
 
@@ -348,9 +402,7 @@ final class ClientRequest implements Cancellable {
     if (!isFinished) {
       isFinished = true;
       timer.cancel();
-      if (responseMemory != null) {
-        responseMemory.releaseAll();
-      }
+      releaseUnusedMemory();
       callback.accept(response.build());
     }
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.api.v1.NewMessage;
 import dev.wayline.core.async.Join;
@@ -119,7 +120,15 @@ final class FollowUpEncoder {
    * It creates the destination queues first, so that nothing can refuse a committed follow-up.
    */
   void encodeFollowUps(QueueDirectory directory, int fieldNumber, Consumer<ByteString> callback) {
-
+    int lookupCount = 0;
+    for (String queue : destinationsByQueue.keySet()) {
+      lookupCount += directory.isCached(queue) ? 0 : 1;
+    }
+    Failure refusal = clientRequest.reserveFanOut(lookupCount);
+    if (refusal != null) {
+      clientRequest.sendFailure(refusal);
+      return;
+    }
     Join.<Destination, EncodedBatch>runAll(
         List.copyOf(destinationsByQueue.values()),
         (destination, onEncoded, onFailure) ->

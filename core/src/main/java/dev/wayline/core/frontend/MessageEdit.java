@@ -2,6 +2,7 @@ package dev.wayline.core.frontend;
 
 import com.google.common.collect.Sets;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.MessageCountResponse;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.async.Join;
@@ -105,6 +106,12 @@ final class MessageEdit {
   /** Reports a number above the index of every partition to which these have moved messages. */
   private void runRound(
       int partitionIndexLimit, BiPredicate<MessageId, Integer> isForPartition, IntConsumer onDone) {
+    Failure refusal = clientRequest.reserveFanOut(partitionIndexLimit);
+    if (refusal != null) {
+      // An earlier round or attempt may have edited messages.
+      clientRequest.sendFailure(Outcomes.toUnknown(refusal));
+      return;
+    }
     int round = roundCount++;
     List<MessageId> remainingIds = List.copyOf(Sets.difference(ids, editedIds));
     Join.<Integer, Outcome>runAll(

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.ListMessagesRequest;
 import dev.wayline.api.v1.ListMessagesResponse;
 import dev.wayline.api.v1.ListedMessage;
@@ -221,6 +222,13 @@ final class MessageListing {
   }
 
   private void sendReads(List<Read> reads, Consumer<List<MessagePage>> onPages) {
+    // Each command has the filter, which has a number for each partition.
+    Failure refusal =
+        clientRequest.reserveFanOut(reads.size(), token.getFilter().getSerializedSize());
+    if (refusal != null) {
+      clientRequest.sendFailure(refusal);
+      return;
+    }
     Join.<Read, MessagePage>runAll(
         reads,
         (read, onPage, _) -> {

@@ -6,6 +6,7 @@ import dev.wayline.api.Limits;
 import dev.wayline.api.v1.ConfigureQueueRequest;
 import dev.wayline.api.v1.DeleteMessagesRequest;
 import dev.wayline.api.v1.DeleteQueueRequest;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.GetQueueRequest;
 import dev.wayline.api.v1.GetQueueResponse;
 import dev.wayline.api.v1.ListMessagesRequest;
@@ -46,6 +47,9 @@ import java.util.stream.Stream;
 /** The public operations on whole queues: first on the catalog, and then on every partition. */
 final class QueueAdministration {
   private static final Empty EMPTY = Empty.getDefaultInstance();
+
+  /** A page of 1,000 entries, each with a name, a reason for a pause and the names of limits. */
+  private static final long MAX_LISTING_BYTES = 2 << 20;
 
   private final QueueDirectory directory;
   private final Format1RecordSearch format1Records = new Format1RecordSearch();
@@ -231,6 +235,9 @@ final class QueueAdministration {
   void listQueues(ClientRequest clientRequest, ListQueuesRequest request) {
     Validation.checkName("prefix", request.getPrefix());
     Validation.checkName("page_token", request.getPageToken());
+    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
+      return;
+    }
     clientRequest.sendCommand(
         RootId.CATALOG,
         Command.newBuilder().setListQueues(request),
@@ -460,6 +467,13 @@ final class QueueAdministration {
       Map<Integer, Command> commandsByIndex,
       int round,
       Consumer<List<Reply>> next) {
+    Failure refusal = clientRequest.reserveFanOut(commandsByIndex.size());
+    if (refusal != null) {
+      // The catalog has applied its part of a change, and a retry continues with the partitions.
+      boolean isRead = commandsByIndex.values().iterator().next().hasGetCounts();
+      clientRequest.sendFailure(isRead ? refusal : Outcomes.toUnknown(refusal));
+      return;
+    }
     Join.<Map.Entry<Integer, Command>, Reply>runAll(
         List.copyOf(commandsByIndex.entrySet()),
         (step, onReply, onFailure) ->

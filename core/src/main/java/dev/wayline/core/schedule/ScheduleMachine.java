@@ -178,8 +178,10 @@ public final class ScheduleMachine implements StateMachine {
   private void startBackfill(Call call) {
     String name = call.getCommand().getBackfillSchedule().getSchedule();
     Schedule schedule = schedulesByName.get(name);
-    // The lookup would create a foreign queue.
-    if (schedule == null || !isPermitted(call, schedule)) {
+    // The lookup would create a foreign queue, or one for a repeat that has no effect.
+    if (schedule == null
+        || !isPermitted(call, schedule)
+        || root.getDeduplicator().hasRecord(call)) {
       applyOnce(call, name, () -> Outcomes.createRefusal(FailureCode.NOT_FOUND));
       return;
     }

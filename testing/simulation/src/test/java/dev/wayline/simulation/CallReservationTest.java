@@ -32,13 +32,48 @@ final class CallReservationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"LIST_SCHEDULES", "LIST_LIMITS", "LIST_KEY_POLICIES"})
+  @EnumSource(names = {"LIST_QUEUES", "LIST_SCHEDULES", "LIST_LIMITS", "LIST_KEY_POLICIES"})
   void concurrentCatalogListingsAreBounded(Request.OperationCase operation) {
     Request.Builder list = Request.newBuilder();
     var field = Request.getDescriptor().findFieldByNumber(operation.getNumber());
     list.setField(field, list.getField(field));
 
     assertExcessRefused(Collections.nCopies(200, list), FailureCode.OVERLOADED);
+  }
+
+  @Test
+  void concurrentCountsOfManyPartitionsAreBounded() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(Limits.MAX_PARTITION_COUNT));
+    Request.Builder get = Request.newBuilder();
+    get.getGetQueueBuilder().setQueue(QUEUE);
+
+    assertExcessRefused(Collections.nCopies(80, get), FailureCode.OVERLOADED);
+  }
+
+  /** The catalog has recorded each request, so none may be reported as not applied. */
+  @Test
+  void concurrentPurgesOfManyPartitionsAreBounded() {
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(Limits.MAX_PARTITION_COUNT));
+    List<Request.Builder> purges = new ArrayList<>();
+    for (int index = 0; index < 80; index++) {
+      purges.add(Request.newBuilder());
+      purges.getLast().getPurgeQueueBuilder().setQueue(QUEUE).setRequestId("purge" + index);
+    }
+
+    assertExcessRefused(purges, FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void concurrentLookupsOfManyFollowUpQueuesAreBounded() {
+    List<Request.Builder> creations = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      creations.add(Request.newBuilder());
+      var create = creations.getLast().getCreateGroupBuilder().setGroup("group" + index);
+      IntStream.range(0, 1000)
+          .forEach(number -> create.addFollowUpsBuilder().setQueue("queue" + number));
+    }
+
+    assertExcessRefused(creations, FailureCode.OVERLOADED);
   }
 
   @Test
@@ -49,6 +84,19 @@ final class CallReservationTest {
             .mapToObj(index -> createBackfill("backfill" + index, "2019-12-31"))
             .toList(),
         FailureCode.OVERLOADED);
+  }
+
+  @Test
+  void repeatOfARefusedBackfillCreatesNoQueue() {
+    Request.Builder backfill = createBackfill("backfill", "2019-01-01");
+    script.sendUnrecorded(backfill);
+    putLargeSchedule("0 0 29 2 *");
+
+    assertThat(script.sendUnrecorded(backfill).getFailure().getCode())
+        .isEqualTo(FailureCode.NOT_FOUND);
+    Request.Builder list = Request.newBuilder();
+    list.getListQueuesBuilder();
+    assertThat(script.sendUnrecorded(list).getListQueues().getQueuesList()).isEmpty();
   }
 
   @Test
