@@ -9,7 +9,7 @@ A model found it as a tester. Two queues shared `max_concurrent` 2, and the one 
 
 **Fix.** A report also counts the deliveries in flight that are from before the last change of the names. For an omitted limit, the catalog keeps the lower of that and the share's units, and grants nothing.
 
-The partition knows these deliveries only in memory. A new owner takes all that are in flight when it first reports. That is a superset, so the units are freed later, never earlier, and no stored field is needed. A server of 0.5.0 behaves as before.
+The partition knows these deliveries only in memory. A new owner takes all that are in flight when it first reports. That is a superset, so the units are freed later, never earlier, and no stored field is needed. It [needs feature level 5](limit-report-breaks-old-catalog.md).
 
 **Rejected.** Keeping the share while the partition has any delivery is simpler, but a busy queue without a limit always has some, and would keep the units for ever. `laterDeliveriesOfTheQueueKeepNoUnit` guards against that.
 

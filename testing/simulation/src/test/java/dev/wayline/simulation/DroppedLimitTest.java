@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delivery counts for the limits under which it started, whatever its queue names later. */
 @ParameterizedClass
@@ -67,6 +68,28 @@ final class DroppedLimitTest {
 
     assertThat(queues.countMessages("new")).isEqualTo(4);
     assertThat(computeMaxConcurrency(queues.listDeliveries(0, "old", "new"))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "rename", "restart"})
+  void unitsAreFreeOnceTheDeliveriesOfTheLimitHaveEnded(String laterChange) {
+    queues.putLimit(newConcurrency("other", 5));
+    queues.fillQueue("old", 1, 2, "slots");
+    queues.configureQueue("old", 1);
+    queues.startWorkers("old", 2, 1, () -> 10 * WORK_MILLIS);
+    script.measureMillisUntil(() -> queues.countMessages("old") == 4);
+    if (laterChange.equals("rename")) {
+      queues.configureQueue("old", 1, "other");
+    } else if (laterChange.equals("restart")) {
+      script.cluster.killAllServers();
+      script.cluster.startAllServers();
+    }
+    queues.startWorkers("new", 2, 1, () -> 1000);
+
+    script.scheduler.runForMillis(WORK_MILLIS + 15_000);
+
+    KnownIssue.expectFailureIf(
+        laterChange.equals("restart"), () -> assertThat(queues.countMessages("new")).isEqualTo(4));
   }
 
   @Test

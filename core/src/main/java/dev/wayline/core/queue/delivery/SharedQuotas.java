@@ -2,6 +2,7 @@ package dev.wayline.core.queue.delivery;
 
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
+import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.ClaimId;
 import dev.wayline.core.proto.Command;
@@ -48,7 +49,7 @@ public final class SharedQuotas extends BackgroundJob {
   private List<LimitQuota> quotas = List.of();
 
   /**
-   * The deliveries from before this load or the last change of {@link #trackedNames}, for as long
+   * The deliveries from before this load or the last removal from {@link #trackedNames}, for as long
    * as the catalog may count them for a limit that the queue has dropped.
    */
   private List<DeliveryRow> earlierDeliveries = List.of();
@@ -127,10 +128,14 @@ public final class SharedQuotas extends BackgroundJob {
 
   /** Precedes each claim, which a limit that the queue has dropped must not count. */
   void trackEarlierDeliveries() {
-    if (isRunning() && !listNames().equals(trackedNames)) {
-      trackedNames = listNames();
+    // A catalog of 0.5.0 would store their count as an unknown field, and then fail to load.
+    if (!isRunning() || !root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_6)) {
+      return;
+    }
+    if (trackedNames == null || !listNames().containsAll(trackedNames)) {
       earlierDeliveries = deliveries.listRows().stream().filter(DeliveryRow::isInFlight).toList();
     }
+    trackedNames = listNames();
   }
 
   /** Follows each claim, once its messages are in flight. */
