@@ -20,6 +20,7 @@ import dev.wayline.core.async.Join;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.group.GroupIds;
 import dev.wayline.core.group.GroupRules;
+import dev.wayline.core.group.QueueMasks;
 import dev.wayline.core.objectstore.Payloads;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.CallerScope;
@@ -74,6 +75,10 @@ final class GroupOperations {
         Command.CreateGroup.newBuilder()
             .addAllHeldGroups(encoder.getGroups())
             .setHasFailureBatches(request.getFailureFollowUpsCount() > 0)
+            .setFailureQueueMask(
+                request.getFailureFollowUpsList().stream()
+                    .mapToLong(followUp -> QueueMasks.createMask(followUp.getQueue()))
+                    .reduce(0, (first, second) -> first | second))
             .setHasCancelBatches(request.getCancelFollowUpsCount() > 0)
             .setFingerprint(computeFingerprint(omitDefaultPriorities(request)))
             .setAlternativeFingerprint(computeFingerprint(request));

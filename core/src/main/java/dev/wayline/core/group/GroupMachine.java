@@ -518,6 +518,7 @@ final class GroupMachine {
         .setMember(member)
         .setPhase(GroupRules.getMemberPhase(group))
         .setIsInherited(group.getIsInherited())
+        .setFailureQueueMask(group.getFailureQueueMask())
         .setRedriveNumber(group.getRedriveNumber())
         .build();
   }

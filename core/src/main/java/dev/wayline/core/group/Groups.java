@@ -273,6 +273,13 @@ public final class Groups implements StateMachine {
             .setHasFailureBatches(create.getHasFailureBatches())
             .setHasCancelBatches(create.getHasCancelBatches())
             .addAllHeldGroups(create.getHeldGroupsList());
+    if (root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_6)) {
+      // The held groups fail with this one.
+      group.setFailureQueueMask(
+          create.getHeldGroupsList().stream()
+              .mapToLong(held -> groupCountsTable.getRecord(member, held).getFailureQueueMask())
+              .reduce(create.getFailureQueueMask(), (first, second) -> first | second));
+    }
     Entry lost = retained.findRow(GroupIds.toRowKey(RowKind.ENDED_GROUP, command.getGroup()));
     if (lost != null) {
       group.setReason(lost.getGroup().getReason());

@@ -21,7 +21,6 @@ import dev.wayline.core.proto.QueueEntry;
 import dev.wayline.core.table.RequestRecords;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,25 +52,12 @@ final class PurgedGroupTest {
                             config, resources.stream().map(this::addPurgeFailures).toList())));
     groups = new GroupScript(script);
     script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
-    for (int index = 0; index < PARTITION_COUNT; index++) {
-      String group = GROUPS.get(index);
-      groups.sendCall(
-          CreateGroupRequest.newBuilder()
-              .setGroup(group)
-              .addFailureFollowUps(groups.newFollowUp(QUEUE)));
-      groups.sendCall(
-          EnqueueRequest.newBuilder()
-              .setQueue(QUEUE)
-              .setPartition(index)
-              .addMessages(script.createMessage("").toBuilder().setGroup(group)));
-      groups.closeGroup(group);
-    }
-    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().getFirst());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void slowPurgeKeepsTheFollowUpsThatItCauses(boolean deletesQueue) {
+    createGroups(QUEUE, 1);
     failsForwardedPurges = true;
     script.scheduler.scheduleMillis(3_000, () -> failsForwardedPurges = false);
 
@@ -88,8 +74,10 @@ final class PurgedGroupTest {
     assertFollowUpsOfAllGroups();
   }
 
-  @Test
-  void retryAfterARestartKeepsTheFollowUps() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void retryAfterARestartKeepsTheFollowUps(int stageCount) {
+    createGroups(QUEUE, stageCount);
     interruptPurge();
     script.scheduler.runForMillis(60_000);
 
@@ -101,6 +89,7 @@ final class PurgedGroupTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void groupsFailAlthoughThePurgeIsNeverRetried(boolean convertsLayout) {
+    createGroups(QUEUE, 1);
     interruptPurge();
     if (convertsLayout) {
       groups.convertLayout();
@@ -111,6 +100,50 @@ final class PurgedGroupTest {
     // Each group has either its message or its follow-up.
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(PARTITION_COUNT);
     assertThat(GROUPS).anyMatch(group -> groups.getStatus(group).getState().equals("failed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void interruptedPurgeDelaysNoGroupWhoseFollowUpsGoToAnotherQueue(int stageCount) {
+    createGroups(GroupScript.ALERTS, stageCount);
+    interruptPurge();
+
+    script.scheduler.runForMillis(30_000);
+
+    long purgedCount = PARTITION_COUNT - script.getStatistics().getReadyCount();
+    assertThat(purgedCount).isPositive();
+    assertThat(GROUPS.stream().filter(group -> groups.getStatus(group).getState().equals("failed")))
+        .hasSize((int) purgedCount);
+  }
+
+  /**
+   * Creates a pipeline for each partition. Its first stage has a message there, and its last stage
+   * is one of {@code GROUPS}, with a failure follow-up to {@code failureQueue}.
+   */
+  private void createGroups(String failureQueue, int stageCount) {
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      String group = GROUPS.get(index);
+      groups.sendCall(
+          CreateGroupRequest.newBuilder()
+              .setGroup(group)
+              .addFailureFollowUps(groups.newFollowUp(failureQueue)));
+      for (int stage = 1; stage < stageCount; stage++) {
+        String earlierGroup = "before-" + group;
+        groups.sendCall(
+            CreateGroupRequest.newBuilder()
+                .setGroup(earlierGroup)
+                .addFollowUps(groups.newFollowUp(GroupScript.REPORTS).setGroup(group)));
+        groups.closeGroup(group);
+        group = earlierGroup;
+      }
+      groups.sendCall(
+          EnqueueRequest.newBuilder()
+              .setQueue(QUEUE)
+              .setPartition(index)
+              .addMessages(script.createMessage("").toBuilder().setGroup(group)));
+      groups.closeGroup(group);
+    }
+    script.cluster.restrictClientsTo(script.cluster.getScenario().getAddresses().getFirst());
   }
 
   /** The purge reaches every partition but the first, and its server then stops. */

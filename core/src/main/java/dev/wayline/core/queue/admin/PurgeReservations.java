@@ -14,7 +14,9 @@ import java.util.Set;
 
 /**
  * Keeps the groups whose messages a purge has removed from ending until that purge has reached all
- * partitions. It would otherwise remove the failure follow-ups that it has caused itself.
+ * partitions. It would otherwise remove the failure follow-ups that it has caused itself. A group
+ * whose failure sends nothing to the purged queue is not reserved, so no interrupted purge delays
+ * it.
  *
  * <p>A later purge takes the reservations over, since it would have removed the same messages.
  */
@@ -50,7 +52,9 @@ final class PurgeReservations extends BackgroundJob {
         .forEach(
             (group, counts) -> {
               GroupTotals previous = previousCounts.getOrDefault(group, counts);
-              if (counts.getRemovedCount() > previous.getRemovedCount() && groups.add(group)) {
+              if (counts.getRemovedCount() > previous.getRemovedCount()
+                  && partition.mayReceiveFailureFollowUps(group)
+                  && groups.add(group)) {
                 countEvent(group, GroupEvent.RESERVATION_STARTED);
               }
             });

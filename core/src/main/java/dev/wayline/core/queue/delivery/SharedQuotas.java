@@ -49,8 +49,8 @@ public final class SharedQuotas extends BackgroundJob {
   private List<LimitQuota> quotas = List.of();
 
   /**
-   * The deliveries from before this load or the last removal from {@link #trackedNames}, for as long
-   * as the catalog may count them for a limit that the queue has dropped.
+   * The deliveries from before this load or the last removal from {@link #trackedNames}, for as
+   * long as the catalog may count them for a limit that the queue has dropped.
    */
   private List<DeliveryRow> earlierDeliveries = List.of();
 

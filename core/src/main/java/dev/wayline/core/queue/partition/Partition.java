@@ -2,6 +2,7 @@ package dev.wayline.core.queue.partition;
 
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.group.GroupCountsTable;
+import dev.wayline.core.group.QueueMasks;
 import dev.wayline.core.objectstore.Digests.Digest;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.Command;
@@ -82,6 +83,12 @@ public final class Partition extends SubqueueContext implements HostPartition {
   /** Returns a copy of the partition's counts of each group. */
   public Map<String, GroupTotals> getGroupCounts() {
     return groupCountsTable.getCounts(reference);
+  }
+
+  /** Returns whether a failure of {@code group} can send follow-ups to this partition's queue. */
+  public boolean mayReceiveFailureFollowUps(String group) {
+    return QueueMasks.mayContain(
+        groupCountsTable.getRecord(reference, group).getFailureQueueMask(), getQueue().getName());
   }
 
   public boolean isPaused() {
