@@ -15,6 +15,9 @@ An owner of 0.5.0 ignores them, so the bug remains beside it if 0.5.0 has migrat
 
 **Cost.** One more commit for the first such request on each loop and root. It concerns only a chosen ID with a partition beyond the initial ones, in `objects` or a queue from 0.1.0, and a purge or redrive of a grown queue.
 
+**The fix caused a bug.** A tester (a model) damaged partition 0 of a new bucket, and calls that named partition 2 failed, because the search asked partition 0. It now runs only in buckets from before 0.3.0, as `RequestIdTest.requestOnALaterPartitionDoesNotNeedTheFirst` shows.
+In those, such a call still needs its initial partition once for each loop.
+
 **Wrong guess.** A later test had given the purge a record in the catalog. The source of 0.1.0 shows that it has none: `open_queue` ran without `applyOnce`.
 
 **Tests.** `RequestIdTest.retryWithAHighPartitionMeetsItsRecordOfFormat1` is back, and now gives its records the checksums of 0.1.0. So is the case without a catalog record in

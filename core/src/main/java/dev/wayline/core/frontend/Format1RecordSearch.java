@@ -64,7 +64,8 @@ final class Format1RecordSearch {
       ClientRequest clientRequest, QueueRoutes queue, IntStream indexes, Consumer<Boolean> onDone) {
     List<Integer> candidates =
         indexes.filter(index -> !upgradedRoots.contains(queue.getRoot(index))).boxed().toList();
-    if (candidates.isEmpty()) {
+    // A complete key index shows a bucket from 0.3.0 or later, or a conversion without records.
+    if (candidates.isEmpty() || queue.format().getHasCompleteKeyIndex()) {
       onDone.accept(false);
       return;
     }

@@ -117,6 +117,11 @@ final class Cluster {
     useFeatureLevel(FeatureLevel.RELEASE_0_5);
   }
 
+  /** Gives the bucket, whose servers must not have started, a format as migrated from 0.1.0. */
+  void useMigratedFormat() {
+    initializeBucket(format.toBuilder().clearHasCompleteKeyIndex().build());
+  }
+
   private void useFeatureLevel(int level) {
     initializeBucket(format.toBuilder().setFeatureLevel(level).build());
     addresses.forEach(address -> setMaxFeatureLevel(address, level));

@@ -45,7 +45,7 @@ final class QueueAdministrationTest {
   private static final int PARTITION_COUNT = 4;
   private static final String REQUEST_ID = "nightly";
 
-  private final ScriptedCluster script;
+  private ScriptedCluster script;
 
   QueueAdministrationTest(Layout layout) {
     script = new ScriptedCluster(layout);
@@ -109,6 +109,7 @@ final class QueueAdministrationTest {
   @ValueSource(booleans = {false, true})
   void retryOfAPurgeThatFormat1HasRecordedSparesLaterPartitions(boolean hasCatalogRecord)
       throws Exception {
+    script = new ScriptedCluster(script.cluster.getScenario().layout(), Cluster::useMigratedFormat);
     script.enqueueMessage("");
     ClientCall purge = script.clients.createCall(PurgeQueueRequest.newBuilder().setQueue(QUEUE));
     purge.awaitSuccess();

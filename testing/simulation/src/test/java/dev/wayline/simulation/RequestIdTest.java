@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -297,11 +298,24 @@ final class RequestIdTest {
     assertThat(script.getStatistics().getReadyCount()).isEqualTo(1 + acceptedCount);
   }
 
+  @Test
+  void requestOnALaterPartitionDoesNotNeedTheFirst() {
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS);
+    script.enqueueMessage("");
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
+    String firstName = new OperatorScript(script).getPartitionName(QUEUE, 0);
+
+    script.cluster.setStoreRequestFilter((_, request) -> !request.names().contains(firstName));
+
+    assertThat(sendEnqueue(script, newEnqueue("").setPartition(2)).hasEnqueue()).isTrue();
+  }
+
   // Format 1 took `partition` modulo the count, so it stored the records of 6 in partition 2.
   @ParameterizedTest
   @ValueSource(ints = {PARTITION_COUNT, 2 * PARTITION_COUNT})
   void retryWithAHighPartitionMeetsItsRecordOfFormat1(int laterCount) throws Exception {
-    ScriptedCluster script = createCluster(Layout.OBJECTS);
+    ScriptedCluster script = new ScriptedCluster(Layout.OBJECTS, Cluster::useMigratedFormat);
+    script.configureQueue(QueueSettings.newBuilder().setPartitions(PARTITION_COUNT));
     EnqueueResponse enqueued = sendEnqueue(script, newEnqueue("").setPartition(2)).getEnqueue();
     DequeueRequest.Builder dequeue =
         newDequeue(QUEUE).setMaxMessages(1).setVisibilityMs(60_000).setRequestId("dequeue");
