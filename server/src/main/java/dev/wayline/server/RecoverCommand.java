@@ -56,6 +56,7 @@ public final class RecoverCommand extends BucketCommand {
 
   @Override
   String changeBucket(Loop loop, ObjectStore store) throws UnusableBucketException {
+    generation.checkClocks(loop.getWallMillis(), store.getWallMillis());
     Format closedFormat =
         FormatOptions.awaitFormat(
             loop,

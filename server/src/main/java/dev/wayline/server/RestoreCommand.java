@@ -62,7 +62,9 @@ public final class RestoreCommand extends TransferCommand {
   }
 
   @Override
-  String runTransfer(Loop loop, ObjectStore bucket, FutureStore backup, Progress progress) {
+  String runTransfer(Loop loop, ObjectStore bucket, FutureStore backup, Progress progress)
+      throws UnusableBucketException {
+    generation.checkClocks(loop.getWallMillis(), bucket.getWallMillis());
     BucketRestore restore =
         new BucketRestore(
             backup,

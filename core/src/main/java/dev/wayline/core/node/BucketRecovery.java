@@ -72,18 +72,25 @@ public final class BucketRecovery {
    */
   public void reopenBucket(
       Format closed, int minGeneration, long waitMillis, Consumer<Format> onRecovered) {
+    confirmBucketId(
+        closed,
+        format ->
+            raiseAlarm(
+                format,
+                minGeneration,
+                generation ->
+                    loop.schedule(
+                        waitMillis, () -> raiseGeneration(format, generation, onRecovered))));
+  }
+
+  private void confirmBucketId(Format expected, Consumer<Format> onConfirmed) {
     bucket.confirmFormat(
         format -> {
-          if (format.getBucketId() != closed.getBucketId()) {
+          if (format.getBucketId() == expected.getBucketId()) {
+            onConfirmed.accept(format);
+          } else {
             onRefused.accept(SUPERSEDED_MESSAGE);
-            return;
           }
-          raiseAlarm(
-              format,
-              minGeneration,
-              generation ->
-                  loop.schedule(
-                      waitMillis, () -> raiseGeneration(format, generation, onRecovered)));
         });
   }
 
@@ -109,7 +116,9 @@ public final class BucketRecovery {
           if (OldFormats.isFormat1(format)) {
             onRefused.accept(LEGACY_MESSAGE);
           } else {
-            fence.fenceServers(() -> onFenced.accept(generation));
+            fence.fenceServers(
+                writeFences -> confirmBucketId(format, _ -> writeFences.run()),
+                () -> onFenced.accept(generation));
           }
         });
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,12 @@ public final class ServerFence {
     this.endpointIndexes = IntStream.range(0, endpointCount).boxed().toList();
   }
 
-  public void fenceServers(Runnable onFenced) {
-    fenceServers(Set.of(), this::writeFence, onFenced);
+  /**
+   * {@code checkCaller} runs its argument if the caller may still fence. That follows the search,
+   * so that a caller that was paused fences no later server.
+   */
+  public void fenceServers(Consumer<Runnable> checkCaller, Runnable onFenced) {
+    fenceServers(Set.of(), checkCaller, this::writeFence, onFenced);
   }
 
   /** Leaves the process {@code processId} running. */
@@ -57,12 +62,14 @@ public final class ServerFence {
         endpointIndexes.stream()
             .map(index -> ObjectNames.getRollbackMarkerName(index, processId))
             .toList(),
+        Runnable::run,
         (name, onWritten) -> swapFence(name, 0, onWritten),
         onFenced);
   }
 
   private void fenceServers(
       Collection<String> excludedNames,
+      Consumer<Runnable> checkCaller,
       BiConsumer<String, Runnable> fenceWriter,
       Runnable onFenced) {
     Runnable awaitEffect =
@@ -71,7 +78,10 @@ public final class ServerFence {
         Join.afterTwoCalls(
             () -> {
               excludedNames.forEach(rollbackMarkerNames::remove);
-              Pipeline.runSteps(rollbackMarkerNames, CONCURRENCY, fenceWriter, awaitEffect);
+              checkCaller.accept(
+                  () ->
+                      Pipeline.runSteps(
+                          rollbackMarkerNames, CONCURRENCY, fenceWriter, awaitEffect));
             });
     new ProcessLog(store).readEntries(this::addMembers, () -> readMembers(onSourceRead));
     Pipeline.runSteps(

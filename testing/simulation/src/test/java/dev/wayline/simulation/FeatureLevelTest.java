@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rolling upgrade from feature level 3 to 4, and a server that is paused during a migration. */
 final class FeatureLevelTest {
@@ -102,15 +103,16 @@ final class FeatureLevelTest {
     assertThat(renewAndReadLevels()).containsExactly(3, 3, 3);
   }
 
-  @Test
-  void upgradeOfAServerThatDroppedTheMajorityKeepsTheLevel() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 400_000})
+  void upgradeOfAServerThatDroppedTheMajorityKeepsTheLevel(int partitionMillis) throws Exception {
     cluster.killAllServers();
     cluster.useRelease05();
     cluster.startAllServers();
     scheduler.runForMillis(60_000);
     List<ServerProcess> majority = cluster.getProcesses().subList(1, 3);
     ServerProcess isolated = cluster.getProcesses().getFirst();
-    majority.forEach(other -> blockLinks(isolated, other));
+    majority.forEach(other -> blockLinks(isolated, other, partitionMillis));
     scheduler.runForMillis(20_000);
     isolated.kill();
     // A server of 0.5.0 stores this list when it has been cut off for two minutes.
@@ -196,9 +198,13 @@ final class FeatureLevelTest {
   }
 
   private void blockLinks(ServerProcess first, ServerProcess second) {
+    blockLinks(first, second, 400_000);
+  }
+
+  private void blockLinks(ServerProcess first, ServerProcess second, int durationMillis) {
     Network network = cluster.getNetwork();
-    network.blockLink(new Network.Link(first.getAddress(), second.getAddress()), 400_000);
-    network.blockLink(new Network.Link(second.getAddress(), first.getAddress()), 400_000);
+    network.blockLink(new Network.Link(first.getAddress(), second.getAddress()), durationMillis);
+    network.blockLink(new Network.Link(second.getAddress(), first.getAddress()), durationMillis);
   }
 
   private void renewKey() {

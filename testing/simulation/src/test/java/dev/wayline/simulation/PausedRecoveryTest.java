@@ -15,15 +15,20 @@ import dev.wayline.core.objectstore.Envelope;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.port.Layout;
+import dev.wayline.core.port.Node;
 import dev.wayline.core.proto.Format;
 import dev.wayline.core.proto.LogPosition;
 import dev.wayline.core.proto.RootVersion;
 import dev.wayline.core.table.RootCodec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code recover} that continues after another has finished, and servers have written. */
 final class PausedRecoveryTest {
@@ -94,6 +99,36 @@ final class PausedRecoveryTest {
             () -> KeyIndexReset.resetIndex(served.bucket.toFutureStore(), closed, Assertions::fail))
         .hasMessage(BucketRecovery.SUPERSEDED_MESSAGE);
     assertThat(operator.reopenBucket(closed, 0)).isEqualTo(BucketRecovery.SUPERSEDED_MESSAGE);
+    assertThat(operator.drainQueue(QUEUE)).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseBeforeTheFencesDoesNotStopTheLaterServers(boolean isFirstStep) {
+    OperatorScript operator = new OperatorScript(new ScriptedCluster(Layout.OBJECTS));
+    Cluster cluster = operator.script.cluster;
+    Format closed = operator.stopServers().getFormat();
+    Node.LoopResources late = cluster.createOperatorResources();
+    List<String> results = new ArrayList<>();
+    BucketRecovery recovery = new BucketRecovery(late.loop(), late.store(), results::add);
+    ServerProcess lateProcess = ((VirtualLoop) late.loop()).getProcess();
+    cluster.setStoreRequestFilter(
+        (process, request) ->
+            !process.equals(lateProcess) || !request.names().contains(ObjectNames.ALARM));
+    late.loop()
+        .execute(
+            isFirstStep
+                ? () -> recovery.closeBucket(0, _ -> results.add(""))
+                : () -> recovery.reopenBucket(closed, 0, 0, _ -> results.add("")));
+    operator.script.scheduler.runForMillis(2_000);
+    assertThat(operator.reopenBucket(closed, 0)).isEmpty();
+    cluster.startAllServers();
+    operator.enqueueTask(QUEUE, "after", "");
+
+    cluster.setStoreRequestFilter((_, _) -> true);
+    operator.script.measureMillisUntil(() -> !results.isEmpty());
+
+    assertThat(results).containsExactly(BucketRecovery.SUPERSEDED_MESSAGE);
     assertThat(operator.drainQueue(QUEUE)).containsExactly("after");
   }
 

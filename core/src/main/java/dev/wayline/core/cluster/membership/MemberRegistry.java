@@ -92,9 +92,14 @@ final class MemberRegistry {
   /** Raises the level, if that is due. */
   void countTick() {
     PendingUpgrade upgrade = pendingUpgrade;
+    long nowMillis = storage.loop().getMonotonicMillis();
     if (upgrade == null
-        || storage.loop().getMonotonicMillis() < upgrade.dueMillis
-        || !hasQuorum.getAsBoolean()) {
+        || nowMillis < upgrade.dueMillis
+        || !hasQuorum.getAsBoolean()
+        // The older servers that give this one its quorum can be missing from the list.
+        || !storage
+            .featureLevel()
+            .isActivationPending(upgrade.members.getFeatureLevel(), nowMillis)) {
       return;
     }
     pendingUpgrade = null;

@@ -10,8 +10,11 @@ import dev.wayline.server.BackupCommand;
 import dev.wayline.server.InitCommand;
 import dev.wayline.server.RecoverCommand;
 import dev.wayline.server.RestoreCommand;
+import dev.wayline.simulator.model.Faults;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,6 +51,27 @@ class BackupCommandsTest extends ClusterFixture {
 
     startCluster(createOptions(otherLayout).setServerCount(1).setExternalStore(restored));
     new SampleBucket(cluster, client).verifyRestoredContent();
+  }
+
+  @Test
+  void clocksThatDisagreeOnTheDateNeedAMinimumGeneration() {
+    original = createOptions(Layout.OBJECTS).setServerCount(0).start();
+    StoreAccess store = original.getStoreAccess();
+    String backupUrl = appendToPrefix(store, "-backup").url();
+    StoreAccess restored = appendToPrefix(store, "-restored");
+    runCommand(0, new InitCommand(), store);
+    runCommand(0, new BackupCommand(), store, "--to=" + backupUrl);
+
+    original.getStore().setFaults(Faults.NONE.withClockOffset(Duration.ofDays(3).toMillis()));
+
+    assertThat(runCommand(1, new RecoverCommand(), store, "--workers-stopped"))
+        .contains("clock", "--min-generation");
+    assertThat(runCommand(1, new RestoreCommand(), restored, "--from=" + backupUrl))
+        .contains("clock", "--min-generation");
+    assertThat(
+            runCommand(
+                0, new RestoreCommand(), restored, "--from=" + backupUrl, "--min-generation=8000"))
+        .contains("generation 8000");
   }
 
   private static StoreAccess appendToPrefix(StoreAccess store, String suffix) {
