@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.wayline</groupId>
   <artifactId>wayline-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Wayline</name>
   <description>Leases, versioned state and work queues on an object store</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.wayline</groupId>
     <artifactId>wayline-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>wayline-cli</artifactId>
   <description>The wayline command</description>

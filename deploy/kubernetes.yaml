@@ -56,7 +56,7 @@ spec:
             matchLabels: {app: wayline}
       containers:
         - name: server
-          image: registry.example.com/wayline:0.5.0
+          image: registry.example.com/wayline:0.6.0
           ports:
             - {name: api, containerPort: 7400}
           env:

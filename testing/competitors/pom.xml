@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.wayline</groupId>
   <artifactId>wayline-peers</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>The job cycle on etcd, PostgreSQL, NATS and ZooKeeper</description>
 
   <properties>

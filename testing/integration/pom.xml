@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.wayline</groupId>
     <artifactId>wayline-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>wayline-integration</artifactId>
