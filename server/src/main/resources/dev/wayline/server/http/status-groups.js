@@ -11,8 +11,9 @@ const FILTERS_BY_LABEL = {
 };
 
 function createProgress(status) {
-  const value = sumValues(["done", "skipped", "removed"], (name) => status[`${name}_count`]);
-  const total = value + Number(status.pending_count) + Number(status.dead_count);
+  const sumCounts = (names) => sumValues(names, (name) => status[`${name}_count`]);
+  const value = sumCounts(["done", "skipped"]);
+  const total = value + sumCounts(["pending", "dead", "removed"]);
   const bar = createElement("progress", [], { max: Math.max(total, 1), value });
   return [bar, ` ${formatCount(value)} of ${formatCount(total)}`];
 }

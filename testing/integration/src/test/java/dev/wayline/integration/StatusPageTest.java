@@ -48,6 +48,9 @@ class StatusPageTest {
         wayline group create "runs/$MARKUP"
         wayline group create runs/yesterday
         wayline group close runs/yesterday
+        wayline group create trial
+        wayline queue enqueue trials removed --group trial
+        wayline queue purge trials
         wayline queue enqueue "$queue" "done" --group "runs/$MARKUP"
         wayline work "$queue" --max-messages 1 -- true
         wayline queue enqueue "$queue" "body $MARKUP" --key users/failing --attribute trace=7 --group "runs/$MARKUP"
@@ -125,6 +128,13 @@ class StatusPageTest {
     browser.clickElement("nav a[href$='state=finished']");
     browser.awaitText("nav b", "Finished");
     assertThat(browser.readText("#groups")).contains("runs/yesterday").doesNotContain(MARKUP);
+  }
+
+  @Test
+  void removedMessageIsNoProgress() throws Exception {
+    browser.typeText("#prefix", "trial");
+    browser.clickElement("#list-groups");
+    assertThat(browser.awaitText("#groups", "trial open [01] of 1")).contains("trial open 0 of 1");
   }
 
   @Test
