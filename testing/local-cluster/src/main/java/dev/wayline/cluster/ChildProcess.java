@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class ChildProcess {
   private volatile @Nullable Process process;
   private @Nullable ProcessPause pause;
   private volatile long logOffset;
+  private final AtomicInteger stopCount = new AtomicInteger();
   private Duration earlierCpuTime = Duration.ZERO;
   private Duration currentCpuTime = Duration.ZERO;
 
@@ -85,6 +87,11 @@ final class ChildProcess {
     return current != null && current.isAlive();
   }
 
+  /** Returns how often the process has been sent SIGKILL or SIGTERM. */
+  int getStopCount() {
+    return stopCount.get();
+  }
+
   synchronized void startProcess(List<String> arguments, Map<String, String> environment) {
     checkState(!isRunning(), "%s is already running", name);
     checkState(Ports.isFree(port), "%s cannot listen on %s: port in use", name, getAddress());
@@ -122,6 +129,7 @@ final class ChildProcess {
 
   /** Sends SIGKILL. The exit can take long, because it frees the heap. */
   synchronized void sendKill() {
+    stopCount.incrementAndGet();
     if (process != null) {
       sampleCpuTime();
       process.destroyForcibly();
@@ -140,6 +148,7 @@ final class ChildProcess {
 
   /** Sends SIGTERM and waits for the exit. */
   void terminateProcess() {
+    stopCount.incrementAndGet();
     resumeProcess();
     // Process.destroy would also close the standard input, on which ChildMain halts.
     requireNonNull(process).toHandle().destroy();

@@ -162,10 +162,19 @@ public final class LocalCluster implements AutoCloseable {
     return !isServerRunning(index) && !removedServers.contains(index);
   }
 
-  /** Starts a server that is down, and waits until it is ready. */
+  /** Starts a server that is down, and waits until it is ready or has been stopped again. */
   public void startServer(int index) {
+    ChildProcess server = servers.get(index);
+    int stopCount = server.getStopCount();
     spawnServer(index);
-    waitUntilReady(index);
+    try {
+      waitUntilReady(index);
+    } catch (IllegalStateException e) {
+      // Faults overlap, so another thread may stop a server that is still starting.
+      if (server.getStopCount() == stopCount) {
+        throw e;
+      }
+    }
   }
 
   /** Starts a server that is down, without waiting for it. */

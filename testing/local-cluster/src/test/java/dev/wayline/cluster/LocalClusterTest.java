@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -28,6 +29,23 @@ class LocalClusterTest {
         .isThrownBy(options::start)
         .withMessageContaining("server-0 exited")
         .withMessageContaining("--no-such-flag");
+  }
+
+  @Test
+  void startEndsWithoutAnErrorIfAnotherThreadKillsTheServer() throws Exception {
+    try (LocalCluster cluster = createOptions().start()) {
+      cluster.killServer(0);
+      // The server cannot become ready.
+      cluster.getStore().updateFaults(faults -> faults.withOutage(true));
+      CompletableFuture<Void> start = CompletableFuture.runAsync(() -> cluster.startServer(0));
+      while (!cluster.isServerRunning(0) && !start.isDone()) {
+        Thread.sleep(10);
+      }
+
+      cluster.killServer(0);
+
+      assertThat(start).succeedsWithin(Duration.ofMinutes(2));
+    }
   }
 
   @Test
