@@ -142,7 +142,7 @@ public final class ProveCommand implements Callable<Integer> {
           "%nRunning the workload for %d s, and then reading everything back%n",
           proof.workload().warmupSeconds() + proof.workload().durationSeconds());
       Path logFile = proof.directory().resolve("bench.log");
-      boolean hasViolation = runBench(proof, logFile) == BenchCommand.EXIT_VIOLATION;
+      int benchStatus = runBench(proof, logFile);
       Files.readAllLines(logFile).stream()
           .filter(line -> line.startsWith("VIOLATION"))
           .forEach(output::println);
@@ -150,9 +150,8 @@ public final class ProveCommand implements Callable<Integer> {
           new ObjectMapper().readTree(proof.directory().resolve("report.json").toFile()),
           proof.prices(),
           output);
-      output.println(
-          hasViolation ? "FAILED: see the violations above." : "PASSED: every promise held.");
-      return hasViolation ? BenchCommand.EXIT_VIOLATION : 0;
+      output.println(formatVerdict(benchStatus));
+      return benchStatus == BenchCommand.EXIT_VIOLATION ? BenchCommand.EXIT_VIOLATION : 0;
     } catch (InterruptedException e) {
       output.println("STOPPED: a signal ended the run.");
       return BenchCommand.EXIT_FAILED;
@@ -163,6 +162,16 @@ public final class ProveCommand implements Callable<Integer> {
           ? EXIT_BUDGET_EXHAUSTED
           : BenchCommand.EXIT_FAILED;
     }
+  }
+
+  static String formatVerdict(int benchStatus) {
+    return switch (benchStatus) {
+      case BenchCommand.EXIT_VIOLATION -> "FAILED: see the violations above.";
+      case BenchCommand.EXIT_GENERATOR_LIMITED ->
+          "PASSED WITH A LIMITED GENERATOR: every promise held, but this machine could not send"
+              + " the load on schedule, so the figures are not valid. Use a lower --scale.";
+      default -> "PASSED: every promise held.";
+    };
   }
 
   private int runDoctor(StoreConfig store) {
