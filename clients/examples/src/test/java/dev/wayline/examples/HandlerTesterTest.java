@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.FollowUp;
 import dev.wayline.client.Checkpoint;
 import dev.wayline.client.Completion;
@@ -30,6 +31,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +91,24 @@ final class HandlerTesterTest {
       assertThat(tester.getLastAttempt().ending()).isEqualTo(expectedEnding);
       assertThat(tester.getState(key)).contains(client.getState(key).getOrThrow().getData());
     }
+  }
+
+  /** Python's tester and a server refuse that many groups, whether or not they exist. */
+  @Test
+  void testerRefusesFollowUpsOfTooManyGroups() throws Exception {
+    Completion completion = new Completion();
+    for (int index = 0; index <= Limits.MAX_GROUPS_PER_REQUEST; index++) {
+      completion.addFollowUp(FollowUp.newBuilder().setQueue("out").setGroup("g" + index).build());
+    }
+    Handler handler = task -> completion;
+    assertThat(runInCluster(UUID.randomUUID().toString(), handler)).isEqualTo(Ending.RETRIED);
+
+    try (HandlerTester tester = new HandlerTester(handler)) {
+      assertThat(tester.runTask("key", ByteString.EMPTY).ending())
+          .as("the bug is gone; move this case to listHandlers")
+          .isEqualTo(Ending.COMPLETED);
+    }
+    Assumptions.abort("Expected failure: the tester completed what a server refuses");
   }
 
   @Test

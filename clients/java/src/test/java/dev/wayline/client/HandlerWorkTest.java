@@ -414,6 +414,32 @@ final class HandlerWorkTest extends ClientTestBase {
     Assumptions.abort("Expected failure: the job still ran at the nack");
   }
 
+  /** The pool may be shared, so the worker neither interrupts its job nor gives up the key. */
+  @Test
+  void hungJobOfANewPoolFreesTheKeyAfterTheKillDelay() throws Exception {
+    killDelay = Duration.ofSeconds(3);
+    runAttempt(
+        Ending.EXCEPTION,
+        () -> {
+          ExecutorService pool = Executors.newSingleThreadExecutor();
+          CountDownLatch started = new CountDownLatch(1);
+          pool.execute(
+              new FutureTask<>(
+                  () -> {
+                    started.countDown();
+                    return awaitTestEnd();
+                  }));
+          pool.shutdown();
+          started.await();
+          return pool;
+        });
+    // Eight renewals take more than twice the kill delay.
+    waitUntil(() -> server.getRequests(EXTEND).size() > 8 || wasRunningAtNack.isDone());
+
+    assertThat(wasRunningAtNack).as("the bug is gone; invert this test").isNotDone();
+    Assumptions.abort("Expected failure: the worker still renewed after the kill delay");
+  }
+
   /** Runs a handler that calls {@code startWork}, and ends it as {@code ending} says. */
   private void runAttempt(Ending ending, Callable<?> startWork) throws Exception {
     CountDownLatch started = new CountDownLatch(1);

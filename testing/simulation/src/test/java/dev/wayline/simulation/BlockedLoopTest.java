@@ -10,7 +10,9 @@ import dev.wayline.api.v1.Response;
 import dev.wayline.core.expiry.ExpiryRule;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -78,6 +80,54 @@ final class BlockedLoopTest {
     loop.setInputDelayMillis(0);
 
     verifyRenewalsEndWithin(3_000);
+  }
+
+  /** The wait for the loops' input ends after 30 s, and renewals have no precedence in it. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 40_000})
+  void holderCanRenewAfterALongLag(int lagMillis) {
+    script.cluster.restrictClientsTo(addresses.getFirst());
+    acquireKeys();
+    script.scheduler.runForMillis(TTL_MILLIS - 100);
+
+    blockLoops(lagMillis);
+    script.scheduler.runForMillis(lagMillis + 500L);
+
+    KnownIssue.expectFailureIf(
+        lagMillis > ExpiryRule.MAX_INPUT_DELAY_MILLIS, () -> verifyRenewalsEndWithin(3_000));
+  }
+
+  /** The blocked server's own keys are late by more than the other servers' keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 60_000})
+  void deadHoldersKeyIsFreeSoonAfterTheMaximumInputDelay(int lagMillis) {
+    acquireKeys();
+    script.scheduler.runForMillis(TTL_MILLIS - 100);
+    blockLoops(lagMillis);
+
+    // A read counts from when it was sent, so its own wait adds nothing.
+    script.cluster.restrictClientsTo(addresses.get(1));
+    Map<String, Integer> delaysByKey = new HashMap<>();
+    for (int elapsedMillis = 0; elapsedMillis < 70_000; elapsedMillis += 1_000) {
+      int delayMillis = elapsedMillis;
+      for (String key : KEYS) {
+        script.startUnrecorded(
+            Request.newBuilder().setGetLease(GetLeaseRequest.newBuilder().setKey(key)),
+            response -> {
+              if (response.hasGetLease() && !response.getGetLease().getHeld()) {
+                delaysByKey.merge(key, delayMillis, Math::min);
+              }
+            });
+      }
+      script.scheduler.runForMillis(1_000);
+    }
+
+    assertThat(delaysByKey).hasSize(KEYS.size());
+    KnownIssue.expectFailureIf(
+        lagMillis > ExpiryRule.MAX_INPUT_DELAY_MILLIS,
+        () ->
+            assertThat(delaysByKey.values())
+                .allMatch(millis -> millis <= ExpiryRule.MAX_INPUT_DELAY_MILLIS + 5_000));
   }
 
   /** The second delay lets the other servers see that the loops will not resume. */

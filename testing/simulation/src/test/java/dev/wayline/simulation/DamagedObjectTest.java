@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage in the store is reported, and affects only the data that it has hit. */
 final class DamagedObjectTest {
@@ -69,6 +70,23 @@ final class DamagedObjectTest {
 
     assertThat(codes).isSubsetOf(FailureCode.DATA_CORRUPTED);
     KnownIssue.expectFailure(() -> assertThat(codes).isEmpty());
+  }
+
+  /** A move copies every block of its shard, and the next change waits for all moves. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shardCountChangesDespiteADamagedBlock(int damagedByteCount) {
+    var script = new ScriptedCluster(Simulations.createSimulation(Layout.PACKED, 3, 2, _ -> {}));
+    writeKeysOfFirstShard(script);
+    damageObjects(
+        script, (object, offset) -> damageBytes(script, object, offset, damagedByteCount));
+
+    script.cluster.requestShardCount(8);
+    ShardInvariants shards = script.cluster.getBucket().getShards();
+    boolean hasChanged =
+        script.scheduler.runUntil(() -> shards.getCounts().getCount() == 8, 600_000);
+
+    KnownIssue.expectFailureIf(damagedByteCount > 1, () -> assertThat(hasChanged).isTrue());
   }
 
   @ParameterizedTest

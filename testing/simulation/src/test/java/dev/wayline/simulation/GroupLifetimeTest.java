@@ -174,6 +174,23 @@ final class GroupLifetimeTest {
     assertFailure();
   }
 
+  /** The only trace of the lost group is in a partition that no server has loaded. */
+  @Test
+  void lostGroupThatIsCreatedAgainFailsBeforeItsMemberIsLoaded() {
+    groups.sendCall(creation.clone());
+    groups.enqueueTasks(GROUP, "");
+    recoverBucket(true);
+
+    groups.sendCall(creation.clone());
+    groups.closeGroup(GROUP);
+    script.scheduler.runForMillis(2_000);
+
+    String state = groups.getStatus(GROUP).getState();
+    groups.enqueueTasks("", "");
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(2);
+    KnownIssue.expectFailure(() -> assertThat(state).isNotEqualTo("finished"));
+  }
+
   @Test
   void lostGroupThatHadFailedDoesNotFinishWithItsDuplicates() {
     groups.sendCall(creation.clone());

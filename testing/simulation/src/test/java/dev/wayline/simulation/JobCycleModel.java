@@ -173,6 +173,11 @@ public final class JobCycleModel {
     return figures;
   }
 
+  /** Unlike {@link #measureFigures}, it sends no call, so it also ends in a collapsed cluster. */
+  double measureCyclesPerSecond(int seconds) {
+    return requireNonNull(client.figures.measureInterval(seconds).get("cycles_per_second"));
+  }
+
   List<Integer> listWeights() {
     return simulation
         .clients

@@ -4,14 +4,19 @@ import static dev.wayline.simulation.ScriptedCluster.QUEUE;
 import static dev.wayline.simulation.ScriptedCluster.newDequeue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.GetLeaseRequest;
+import dev.wayline.api.v1.GetQueueRequest;
+import dev.wayline.api.v1.RenewRequest;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import dev.wayline.simulator.model.WriteRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +89,82 @@ final class UncaughtExceptionTest {
     assertThat(objects.cluster.getProcesses()).allMatch(ServerProcess::isAlive);
   }
 
+  /** A load builds its root outside any scope. In the control, the root's rules throw. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversSurviveAnExceptionThatRepeats(boolean isInLoad) {
+    script.cluster.killAllServers();
+    script.cluster.startAllServers();
+    AtomicBoolean isInjected =
+        injectExceptionIn(script, isInLoad ? "RootClock.<init>" : "KeyMachine.applyCall");
+    script.scheduler.runForMillis(10_000);
+
+    script.startUnrecorded(
+        Request.newBuilder().setAcquire(AcquireRequest.newBuilder().setKey("key")), _ -> {});
+    script.scheduler.runForMillis(10_000);
+
+    assertThat(isInjected).isTrue();
+    KnownIssue.expectFailureIf(
+        isInLoad, () -> assertThat(script.cluster.getProcesses()).allMatch(ServerProcess::isAlive));
+  }
+
+  /** The call continues in a callback once the catalog has answered. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversSurviveAnExceptionInACallbackOfTheFrontend(boolean doesThrow) {
+    script.enqueueMessage("");
+    AtomicBoolean isInjected =
+        injectExceptionIf(
+            script,
+            methods ->
+                doesThrow
+                    && methods.stream().anyMatch(method -> method.startsWith("ClientRequest."))
+                    && methods.stream().anyMatch(method -> method.startsWith("PeerConnection.")));
+
+    // Of several servers, some get the catalog's reply from a peer.
+    for (String address : script.cluster.getScenario().getAddresses()) {
+      script.cluster.restrictClientsTo(address);
+      script.startUnrecorded(
+          Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(QUEUE)), _ -> {});
+      script.scheduler.runForMillis(2_000);
+    }
+
+    assertThat(isInjected.get()).isEqualTo(doesThrow);
+    KnownIssue.expectFailureIf(
+        doesThrow,
+        () -> assertThat(script.cluster.getProcesses()).allMatch(ServerProcess::isAlive));
+  }
+
+  /** Each exception fails every open call of the shard, and the cause may be sent again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewalsSucceedBesideACallThatAlwaysThrows(boolean doesThrow) {
+    var packed = new ScriptedCluster(Simulations.createSimulation(Layout.PACKED, 1, 1, _ -> {}));
+    packed.acquireKeys(List.of("held"));
+    AtomicBoolean isInjected =
+        injectExceptionIf(
+            packed,
+            methods ->
+                doesThrow
+                    && methods.contains("Root.applyCall")
+                    && methods.stream().anyMatch(method -> method.startsWith("WaiterQueue.")));
+    var acquire = AcquireRequest.newBuilder().setKey("held").setWaitMs(1_000);
+    var renew = RenewRequest.newBuilder().setKey("held").setToken(1);
+
+    List<Response> renewals = new ArrayList<>();
+    for (int count = 0; count < 10; count++) {
+      packed.startUnrecorded(Request.newBuilder().setRenew(renew), renewals::add);
+      packed.scheduler.runForMillis(5);
+      packed.startUnrecorded(Request.newBuilder().setAcquire(acquire), _ -> {});
+      packed.scheduler.runForMillis(3_000);
+    }
+
+    assertThat(isInjected.get()).isEqualTo(doesThrow);
+    assertThat(packed.cluster.getProcesses()).allMatch(ServerProcess::isAlive);
+    KnownIssue.expectFailureIf(
+        doesThrow, () -> assertThat(renewals).hasSize(10).allMatch(Response::hasRenew));
+  }
+
   private List<Response> enqueueAfterExceptionsIn(String method) {
     AtomicBoolean isInjected = injectExceptionIn(script, method);
     // The catalog commits too, so a single exception could miss the queue's root.
@@ -107,12 +188,17 @@ final class UncaughtExceptionTest {
 
   /** Throws at each clock read whose stack has {@code method}. */
   private static AtomicBoolean injectExceptionIn(ScriptedCluster script, String method) {
+    return injectExceptionIf(script, methods -> methods.contains(method));
+  }
+
+  private static AtomicBoolean injectExceptionIf(
+      ScriptedCluster script, Predicate<Set<String>> stackCondition) {
     AtomicBoolean isInjected = new AtomicBoolean();
     for (ServerProcess server : script.cluster.getProcesses()) {
       server.exitAfterInjectedExceptions();
       server.setClockReadListener(
           () -> {
-            if (listStackMethods().contains(method)) {
+            if (stackCondition.test(listStackMethods())) {
               isInjected.set(true);
               throw new TaskFaults.InjectedException();
             }
