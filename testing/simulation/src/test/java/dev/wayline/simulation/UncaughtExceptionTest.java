@@ -118,8 +118,8 @@ final class UncaughtExceptionTest {
             script,
             methods ->
                 doesThrow
-                    && methods.stream().anyMatch(method -> method.startsWith("ClientRequest."))
-                    && methods.stream().anyMatch(method -> method.startsWith("PeerConnection.")));
+                    && methods.contains("QueueAdministration.countMessages")
+                    && !methods.contains("TaskScope.runGuarded"));
 
     // Of several servers, some get the catalog's reply from a peer.
     for (String address : script.cluster.getScenario().getAddresses()) {
