@@ -26,6 +26,8 @@ SIMULATION_FLAGS = [
 # Each has a JVM of its own. There it neither queues behind short tests for its slots, nor starves
 # their clients with the load that it generates.
 LOAD_TEST_CLASSES = ("BenchSmokeTest", "CapacityTest", "JobSurvivalTest", "OutageScenarioTest")
+# Each runs alone, because it skips its bounds on the completed work on an overloaded machine.
+REAL_TIME_TEST_CLASSES = ("BenchSmokeTest", "OutageScenarioTest")
 
 
 def create_setup_stages(is_quick: bool) -> list[Stage]:
@@ -108,16 +110,16 @@ def _create_integration_stages(
         stages.append(_create_junit_stage(name, module, stage_classes, jvm_flags))
         stages[-1].dependencies += dependencies
         stages[-1].command += arguments
-        # It compares the cycles of two periods, so both must get the same CPU time.
-        stages[-1].blocks_others = name == "integration:OutageScenarioTest"
+        stages[-1].blocks_others = name.partition(":")[2] in REAL_TIME_TEST_CLASSES
         if name == "integration":
             # The optimizing compiler would use more CPU time than it saves in so short a run.
             for variable in ("WAYLINE_SERVER_JVM_FLAGS", "WAYLINE_STORE_JVM_FLAGS"):
                 stages[-1].environment[variable] = "-XX:TieredStopAtLevel=1"
         else:
             # A test needs up to 4 cores, and tests that start together reach that peak together.
+            factor = 0.16 if stages[-1].blocks_others else 0.1
             stages[-1].command.append(
-                "--config=junit.jupiter.execution.parallel.config.dynamic.factor=0.1"
+                f"--config=junit.jupiter.execution.parallel.config.dynamic.factor={factor}"
             )
     return stages
 

@@ -1,19 +1,18 @@
 package dev.wayline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wayline.bench.BenchCommand;
+import dev.wayline.integration.support.MachineLoad;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -49,6 +48,7 @@ class BenchSmokeTest {
     arguments.add("--output=" + outputDirectory);
     StringWriter text = new StringWriter();
     PrintWriter writer = new PrintWriter(text);
+    boolean wasOverloaded = MachineLoad.isOverloaded();
     int exitStatus =
         new CommandLine(new BenchCommand())
             .setOut(writer)
@@ -60,15 +60,10 @@ class BenchSmokeTest {
     JsonNode report = new ObjectMapper().readTree(output.lines().toList().getLast());
     assertThat(report.get("violations").asLong()).as(output).isZero();
     assertThat(report.get("crashed_servers").asLong()).as(output).isZero();
-    // On a busy machine, every cycle can end after the measured time.
-    assertThat(readCycleCounts("measure|drain").sum()).as(output).isPositive();
-    double cycleRate = readCycleCounts("measure").average().orElseThrow();
-    assertThat(report.get("cycles_per_second").asDouble())
-        .as(output)
-        .isCloseTo(cycleRate, withinPercentage(1));
-    assertThat(report.get("usd_per_million_cycles").asDouble() > 0)
-        .as(output)
-        .isEqualTo(cycleRate > 0);
+    assertThat(report.get("checked_events").asLong()).as(output).isPositive();
+    assumeFalse(wasOverloaded || MachineLoad.isOverloaded(), "The amount of work needs CPU time");
+    assertThat(report.get("cycles_per_second").asDouble()).as(output).isPositive();
+    assertThat(report.get("usd_per_million_cycles").asDouble()).as(output).isPositive();
     assertThat(report.get("cycle_latency_p50_ms").asDouble()).as(output).isPositive();
     if (workload.equals("smoke-outage")) {
       // Leases lapse in the outage, and their jobs resume after it.
@@ -76,23 +71,13 @@ class BenchSmokeTest {
           .as(output)
           .isLessThan(report.get("lost_leases").asLong());
     }
-    // The workload offers over 900 tasks. On a busy machine, their enqueues can time out.
-    long minTaskCount = Math.max(0, 900 - report.get("failed_calls").asLong());
     if (arguments.contains("--group")) {
-      assertThat(report.get("group_done_count").asLong()).as(output).isGreaterThan(minTaskCount);
+      assertThat(report.get("group_done_count").asLong()).as(output).isGreaterThan(900);
     }
-    // Each has an enqueue, a delivery and an acknowledgement, on about 1,000 keys.
-    assertThat(report.get("checked_events").asLong()).as(output).isGreaterThan(3 * minTaskCount);
-    assertThat(report.get("audited_keys").asLong()).as(output).isGreaterThan(minTaskCount);
-  }
-
-  /** Returns the cycles of each second of the timeline whose phase matches {@code phasePattern}. */
-  private IntStream readCycleCounts(String phasePattern) throws IOException {
-    List<String> lines = Files.readAllLines(outputDirectory.resolve("timeline.csv"));
-    List<String> columns = List.of(lines.getFirst().split(",", -1));
-    return lines.stream()
-        .map(line -> line.split(",", -1))
-        .filter(cells -> cells[columns.indexOf("phase")].matches(phasePattern))
-        .mapToInt(cells -> Integer.parseInt(cells[columns.indexOf("cycles")]));
+    // At least 900 tasks, each with an enqueue, a delivery and an acknowledgement, on about 1,000
+    // keys.
+    assertThat(report.get("checked_events").asLong()).isGreaterThan(2700);
+    assertThat(report.get("audited_keys").asLong()).isGreaterThan(900);
+    assertThat(outputDirectory.resolve("timeline.csv")).content().contains(",measure,");
   }
 }

@@ -1,5 +1,6 @@
 package dev.wayline.integration;
 
+import static dev.wayline.integration.faults.StoreCommands.assertGeneration;
 import static dev.wayline.integration.support.Waits.pollUntil;
 import static dev.wayline.integration.support.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,8 +69,7 @@ final class RollbackTest {
         .isThrownBy(cluster::startServers)
         .withMessageContaining("wayline recover");
     shell.assertFailure("wayline recover", 2, "--workers-stopped");
-    assertThat(shell.runScript("wayline recover --workers-stopped"))
-        .containsPattern("is recovered: generation [1-9]");
+    assertGeneration(shell.runScript("wayline recover --workers-stopped"), 0);
     cluster.startServers();
     assertThat(acquireToken()).isGreaterThan(lostToken);
   }
@@ -106,8 +106,8 @@ final class RollbackTest {
 
     assertAlarm();
     assertThat(directory.resolve(PREFIX_DIRECTORY + "/format")).doesNotExist();
-    assertThat(shell.runScript("wayline init --allow-unsynced-store && wayline recover --wait 1s"))
-        .containsPattern("is recovered: generation [1-9]");
+    assertGeneration(
+        shell.runScript("wayline init --allow-unsynced-store && wayline recover --wait 1s"), 0);
     waitUntil("the server's exit", () -> !cluster.isServerRunning(0));
   }
 

@@ -35,19 +35,19 @@ class BackupCommandsTest extends ClusterFixture {
     assertThat(runCommand(1, new BackupCommand(), store, "--to=" + backup.url()))
         .contains("A server is running", original.getEndpoint(0));
     original.killServers();
-    // Without it, the backup needs the scan for old keys, which would rewrite all of them.
-    runCommand(0, new RecoverCommand(), store, "--workers-stopped");
+    boolean isRecovered = layout == Layout.OBJECTS;
+    if (isRecovered) {
+      // Without it, the backup needs the scan for old keys, which would rewrite all of them.
+      runCommand(0, new RecoverCommand(), store, "--workers-stopped");
+    }
     assertThat(runCommand(0, new BackupCommand(), store, "--to=" + backup.url()))
         .contains("is backed up");
     assertThat(runCommand(1, new InitCommand(), backup)).contains("wayline restore");
-    assertThat(
-            runCommand(
-                0,
-                new RestoreCommand(),
-                restored,
-                "--from=" + backup.url(),
-                "--layout=" + otherLayout))
-        .containsPattern("layout " + otherLayout + ", generation [1-9]");
+    String output =
+        runCommand(
+            0, new RestoreCommand(), restored, "--from=" + backup.url(), "--layout=" + otherLayout);
+    assertThat(output).contains("layout " + otherLayout);
+    StoreCommands.assertGeneration(output, isRecovered ? 1 : 0);
 
     startCluster(createOptions(otherLayout).setServerCount(1).setExternalStore(restored));
     new SampleBucket(cluster, client).verifyRestoredContent();

@@ -6,10 +6,12 @@ import static dev.wayline.integration.support.Waits.waitUntil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.wayline.client.ClientOptions;
 import dev.wayline.client.ExchangeClient;
 import dev.wayline.core.port.Layout;
+import dev.wayline.integration.support.MachineLoad;
 import dev.wayline.simulator.model.Faults;
 import dev.wayline.simulator.model.Profile;
 import java.util.ArrayList;
@@ -87,16 +89,10 @@ final class OutageScenarioTest {
       // The budget of the outage would hide a spike that recurs in every window.
       assertThat(recovered.getStoreRequestsPerSecond())
           .isLessThan(1.2 * REQUIRED_WRITES_PER_SECOND);
-      // One window can lack CPU time. HotLeaseOutageTest bounds the time of this recovery.
-      waitUntil(
-          "the normal cycle counts, without a retry storm",
-          () -> {
-            Counts window = recordTimeline(scenario, 1);
-            assertThat(window.getStoreRequestsPerSecond())
-                .isLessThanOrEqualTo(1.5 * REQUIRED_WRITES_PER_SECOND);
-            return window.hotCycles() > healthy.hotCycles() / 2
-                && window.otherCycles() > healthy.otherCycles() * 2 / 3;
-          });
+      // HotLeaseOutageTest has the next two bounds on any machine.
+      assumeFalse(MachineLoad.isOverloaded(), "Both windows need the same CPU time");
+      assertThat(recovered.hotCycles()).isGreaterThan(healthy.hotCycles() / 2);
+      assertThat(recovered.otherCycles()).isGreaterThan(healthy.otherCycles() * 2 / 3);
       // Pacing hides any latency below 1 s from the cycle count.
       waitUntil(
           "the other keys' normal latency",
