@@ -18,11 +18,14 @@ import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.port.Layout;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each key with blocked tasks has a resident row, so no backlog may turn into such keys. */
 @ParameterizedClass
@@ -69,17 +72,34 @@ final class BlockedKeyMemoryTest {
   /** The keys' tasks were all enqueued earlier, but the new ones need not wait for them. */
   @Test
   void manyUnblockedKeysDoNotStarveNewTasks() {
-    List<String> keys = listKeys(200);
-    script.acquireKeys(keys);
-    for (int round = 0; round < 20; round++) {
-      script.enqueueMessages(keys);
-    }
-    blockAllTasks(20 * keys.size());
-    releaseKeys(keys);
+    unblockBacklog(200);
     script.enqueueMessages(List.of("repeated", "repeated", "repeated", "other"));
     List<ByteString> expectedBodies = script.enqueueMessages(List.of("last"));
 
     assertThat(ackTasks(2 * BATCH_SIZE)).containsAll(expectedBodies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void tasksOfHeldKeysGiveUnblockedKeysNoTurns(int heldKeyCount) {
+    List<String> heldKeys = IntStream.range(0, heldKeyCount).mapToObj(i -> "held" + i).toList();
+    script.acquireKeys(heldKeys);
+    unblockBacklog(250);
+    script.enqueueMessages(
+        IntStream.range(0, 1000).mapToObj(i -> heldKeys.get(i * heldKeyCount / 1000)).toList());
+    List<ByteString> expectedBodies = script.enqueueMessages(List.of("free"));
+
+    assertThat(ackTasks(3 * BATCH_SIZE)).containsAll(expectedBodies);
+  }
+
+  @Test
+  void longSubqueueOfOneKeyGivesUnblockedKeysFewTurns() {
+    unblockBacklog(250);
+    script.enqueueMessages(Collections.nCopies(1000, "repeated"));
+    ackTasks(BATCH_SIZE);
+    List<ByteString> expectedBodies = script.enqueueMessages(List.of("free"));
+
+    assertThat(ackTasks(7 * BATCH_SIZE)).containsAll(expectedBodies);
   }
 
   @Test
@@ -176,6 +196,17 @@ final class BlockedKeyMemoryTest {
 
   private static boolean isOverloaded(Response response) {
     return response.getFailure().getCode() == FailureCode.OVERLOADED;
+  }
+
+  /** Leaves {@code keyCount} unblocked keys with 20 tasks each. */
+  private void unblockBacklog(int keyCount) {
+    List<String> keys = listKeys(keyCount);
+    script.acquireKeys(keys);
+    for (int round = 0; round < 20; round++) {
+      script.enqueueMessages(keys);
+    }
+    blockAllTasks(20 * keys.size());
+    releaseKeys(keys);
   }
 
   private void blockAllTasks(int taskCount) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.math.IntMath;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
 import dev.wayline.core.objectstore.Digests;
@@ -89,6 +90,7 @@ public final class BlockedTasks {
   private final PriorityQueues<BusyKey> firstChecks = new PriorityQueues<>();
 
   private final PriorityQueues<BusyKey> unblockedKeys = new PriorityQueues<>();
+  final TurnDebts turnDebts = new TurnDebts(unblockedKeys::countNodes);
   private final PriorityQueues<BusyKey> deferredKeys = new PriorityQueues<>();
   private final Set<String> changedNames = new LinkedHashSet<>();
   private final OldestRowFinder oldestFinder;
@@ -280,6 +282,14 @@ public final class BlockedTasks {
     BusyKey key = name.isEmpty() ? null : keysByName.get(name);
     if (key != null && key.isLockedBy(sequence)) {
       key.isPromoted = false;
+      // Only now is it known that the tasks have waited for this partition, and not for a holder.
+      if (key.subqueues != null && key.unchargedTaskCount > 0) {
+        turnDebts.chargeTasks(
+            key.subqueues.findTopPriority(),
+            key.unchargedTaskCount,
+            key.subqueues.getMessageCount());
+      }
+      key.unchargedTaskCount = 0;
       setState(key, key.subqueues == null ? State.FREE : State.UNBLOCKED);
     }
   }
@@ -453,6 +463,9 @@ public final class BlockedTasks {
     checkState(key.state.mayPrecede(next), "a key cannot change from %s to %s", key.state, next);
     unreachableCount +=
         (next == State.UNREACHABLE ? 1 : 0) - (key.state == State.UNREACHABLE ? 1 : 0);
+    if (key.state == State.WATCHED || key.state == State.UNREACHABLE) {
+      key.unchargedTaskCount = 0;
+    }
     // Consecutive reservations share one MAX_PRIORITY_DELAY_MILLIS.
     if (key.state != next) {
       switch (key.state) {
@@ -570,6 +583,8 @@ public final class BlockedTasks {
     subqueues.addRow(priority, rowKey, entry);
     oldestFinder.onRowAdded(rowKey, entry);
     messageCount += MessageRules.countMessages(entry);
+    key.unchargedTaskCount =
+        IntMath.saturatedAdd(key.unchargedTaskCount, MessageRules.countMessages(entry));
     changedNames.add(name);
     updatePriority(key);
   }

@@ -21,6 +21,9 @@ final class BusyKey extends PriorityQueues.Node<BusyKey> {
   /** The content of a {@code DEFERRED} key's row, while its subqueues are closed. */
   @Nullable BlockedKey closedSubqueues;
 
+  /** The tasks added since the key was last held or charged to the {@link TurnDebts}. */
+  int unchargedTaskCount;
+
   Cancellable watch = Cancellable.NONE;
 
   /** The monotonic time since which the partition has waited for the key's present turn. */

@@ -42,12 +42,6 @@ public final class DeliveryScheduler {
 
   private static final int MAX_LOOK_AHEAD_COUNT = 1024;
 
-  /** From this many unblocked keys of a priority, the subqueues pay for the tasks they block. */
-  private static final int MIN_KEY_COUNT_FOR_TURN_DEBT = 128;
-
-  /** The turns that the unblocked keys get for each such task. With more than 1, they shrink. */
-  private static final int TURNS_PER_BLOCKED_TASK = 2;
-
   /** A larger body of a returned message is read again, since its memory is not reserved. */
   private static final int MAX_RETURNED_BODY_BYTES = 4096;
 
@@ -61,9 +55,6 @@ public final class DeliveryScheduler {
 
   /** For each priority, the index of the cursor that had the last turn. */
   private final int[] turns = new int[PriorityRules.HIGHEST_FIRST.size()];
-
-  /** For each priority, the turns that the subqueues owe to the unblocked keys. */
-  private final long[] turnDebts = new long[turns.length];
 
   private Subqueues subqueues;
 
@@ -390,16 +381,11 @@ public final class DeliveryScheduler {
    * equal turns a backlog with several tasks for each key would become resident.
    */
   private boolean tryPayTurnDebt(MessagePriority priority, Selection selection) {
-    int index = priority.getNumber();
-    if (turnDebts[index] == 0) {
-      return false;
-    }
-    if (blocked.countUnblocked(priority) < MIN_KEY_COUNT_FOR_TURN_DEBT) {
-      turnDebts[index] = 0;
+    if (!blocked.turnDebts.isDue(priority)) {
       return false;
     }
     if (takeUnblocked(selection)) {
-      turnDebts[index]--;
+      blocked.turnDebts.payTurn(priority);
       return true;
     }
     selection.isAwaitingRead = blocked.delaysLowerPriorities(priority);
@@ -637,8 +623,6 @@ public final class DeliveryScheduler {
   private void blockEntry(String key, Entry entry) {
     MessagePriority priority = MessageTraits.getTraits(entry).getPriority();
     blocked.addEntry(key, entry);
-    turnDebts[priority.getNumber()] +=
-        (long) TURNS_PER_BLOCKED_TASK * MessageRules.countMessages(entry);
     resolvePriorityInversion(key, priority, !partition.isOrdered());
     partition.effects.requestCommit();
     if (!isAwaitingFlush
