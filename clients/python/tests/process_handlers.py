@@ -130,17 +130,65 @@ def complete_in_span(task):
     return task.complete(follow_ups=follow_ups) if task.body else follow_ups
 
 
-def check_fork_pool(task):
-    pool = multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1)
-    results = [pool.apply(can_be_terminated) for _ in range(2)]
-    pool.close()
-    pool.join()
-    return wayline.Completion(b"%r" % all(results))
+def inject_in_worker_process(carrier):
+    if multiprocessing.parent_process():
+        raise AttributeError("the tracer is None")
+    carrier["traceparent"] = "the worker's span"
 
 
-def can_be_terminated():
-    is_blocked = signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, [])
-    return signal.getsignal(signal.SIGTERM) == signal.SIG_DFL and not is_blocked
+def terminate_fork_pool(task):
+    """The second job runs in a fork of the pool's own thread."""
+    context = multiprocessing.get_context("fork")
+    with context.Pool(1, maxtasksperchild=1) as pool:
+        pool.apply(os.getpid)
+        pool.apply_async(touch_and_sleep, [path := Path(os.fsdecode(task.body), "started")])
+        while not path.exists():
+            time.sleep(0.02)
+        [process] = pool._pool
+    return wayline.Completion(b"%d" % process.exitcode)
+
+
+def touch_and_sleep(path):
+    path.touch()
+    sleep_in_steps()
+
+
+def terminate_forks(task):
+    """Returns the exit codes of a fork that is still starting, and of one with its own handler."""
+    context = multiprocessing.get_context("fork")
+    has_handler = context.Event()
+
+    def exit_on_sigterm():
+        signal.signal(signal.SIGTERM, lambda *_: os._exit(7))
+        has_handler.set()
+        sleep_in_steps()
+
+    exit_codes = []
+    for target in sleep_in_steps, exit_on_sigterm:
+        (process := context.Process(target=target)).start()
+        if target is exit_on_sigterm:
+            has_handler.wait()
+        process.terminate()
+        process.join()
+        exit_codes.append(process.exitcode)
+    return wayline.Completion(b"%r" % exit_codes)
+
+
+def sleep_in_steps():
+    for _ in range(1200):
+        time.sleep(0.1)
+
+
+def signal_fork(task):
+    """The fork gets a SIGTERM that is not from `terminate`, as from a service manager."""
+
+    def exit_after_sigterm():
+        signal.raise_signal(signal.SIGTERM)
+        os._exit(0)
+
+    (process := multiprocessing.get_context("fork").Process(target=exit_after_sigterm)).start()
+    process.join()
+    return wayline.Completion(b"%d" % process.exitcode)
 
 
 def leave_orphan(task):

@@ -124,13 +124,30 @@ class TestEachIsolation:
             )
         assert fields["follow_ups"][0]["attributes"] == {"traceparent": "the handler's span"}
 
-    def test_forks_do_not_inherit_the_sigterm_handler(self, run_task, isolation):
+    @pytest.mark.parametrize(
+        ("handler", "exit_codes"),
+        [
+            (process_handlers.terminate_fork_pool, b"-15"),
+            (process_handlers.terminate_forks, b"[-15, 7]"),
+            (process_handlers.signal_fork, b"0"),
+        ],
+    )
+    def test_only_terminate_ends_a_fork(self, run_task, isolation, handler, exit_codes, tmp_path):
         previous_handler = signal.signal(signal.SIGTERM, lambda *_: None)
         try:
-            _, fields = run_task(process_handlers.check_fork_pool, isolation=isolation)
+            _, fields = run_task(handler, bytes(tmp_path), isolation=isolation)
         finally:
             signal.signal(signal.SIGTERM, previous_handler)
-        assert fields["state"] == encode_bytes(b"True")
+        assert fields["state"] == encode_bytes(exit_codes)
+
+
+@pytest.mark.parametrize("body", [b"", b"call complete"])
+def test_worker_calls_an_injector_that_has_no_tracer_in_the_child(fake, run_task, body):
+    injector = process_handlers.inject_in_worker_process
+    with wayline.Client(fake.endpoints, trace_injector=injector) as client:
+        operation, fields = run_task(process_handlers.complete_in_span, body, client)
+    assert operation == "complete"
+    assert fields["follow_ups"][0]["attributes"] == {"traceparent": "the worker's span"}
 
 
 @pytest.mark.parametrize("mode", ["session", "unmarked"])

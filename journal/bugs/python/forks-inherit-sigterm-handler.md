@@ -13,3 +13,5 @@ The signal is blocked across the fork, because Python discards one that arrives 
 **Cost.** A SIGTERM to all of a service's processes now ends these forks, as it ends any other subprocess.
 
 **Test.** Both cases of `test_forks_do_not_inherit_the_sigterm_handler` in `test_handler_process.py` failed before.
+
+That cost was a bug, so [another fix](group-sigterm-kills-forks.md) has replaced this one and its test.

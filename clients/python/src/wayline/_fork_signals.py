@@ -1,14 +1,21 @@
-"""Keeps a handler's forks from inheriting the SIGTERM handler with which its worker stops.
+"""Lets `Process.terminate` end a fork that has inherited the SIGTERM handler of its worker.
 
-That one does not exit, so `Pool.terminate` would wait for the fork without limit.
+That handler does not exit, so `Pool.terminate` would wait for the fork without limit. The fork
+keeps it, because a service manager signals every process, and the handler's work must then finish.
 """
 
+import os
 import signal
 import threading
+from collections.abc import Callable
+from multiprocessing.popen_fork import Popen
+
+# A process without a handler for it ignores it.
+_TERMINATION_SIGNAL = signal.SIGURG
 
 
 class _ForkState(threading.local):
-    is_sigterm_blocked = False
+    is_signal_blocked = False
 
 
 _worker_handlers: list[object] = []
@@ -22,17 +29,36 @@ def record_sigterm_handler(*, applies_to_all_forks: bool = False) -> None:
     handlers[:] = filter(callable, [signal.getsignal(signal.SIGTERM)])
 
 
-def prepare_fork(*, is_handler_fork: bool) -> None:
-    """Python discards a signal that a fork gets before its hooks have run, so this blocks it."""
+def prepare_fork(*, is_handler_fork: bool) -> bool:
+    """Returns whether only `terminate_fork` can terminate the fork."""
     handlers = _handler_process_handlers + (_worker_handlers if is_handler_fork else [])
-    if handlers and signal.getsignal(signal.SIGTERM) in handlers:
-        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-        _fork_state.is_sigterm_blocked = signal.SIGTERM not in previous_mask
+    if signal.getsignal(signal.SIGTERM) not in handlers:
+        return False
+    # Python discards a signal that a fork gets before its hooks have run.
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [_TERMINATION_SIGNAL])
+    _fork_state.is_signal_blocked = _TERMINATION_SIGNAL not in previous_mask
+    return True
 
 
 def finish_fork(*, is_child: bool) -> None:
-    if _fork_state.is_sigterm_blocked:
-        _fork_state.is_sigterm_blocked = False
+    if _fork_state.is_signal_blocked:
+        _fork_state.is_signal_blocked = False
         if is_child:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+            signal.set_wakeup_fd(-1)  # The parent's event loop would get this process's signals.
+            if signal.getsignal(_TERMINATION_SIGNAL) == signal.SIG_DFL:
+                signal.signal(_TERMINATION_SIGNAL, _exit_on_termination)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [_TERMINATION_SIGNAL])
+
+
+def terminate_fork(original: Callable[[Popen], None], popen: Popen) -> None:
+    """Wraps the `terminate` of `Popen`, whose subclasses implement the other start methods."""
+    if popen.method == "fork":
+        popen._send_signal(_TERMINATION_SIGNAL)  # type: ignore[attr-defined]
+    original(popen)
+
+
+def _exit_on_termination(*_: object) -> None:
+    """A SIGTERM handler that the fork has installed itself still decides."""
+    if signal.getsignal(signal.SIGTERM) in _handler_process_handlers + _worker_handlers:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        os.kill(os.getpid(), signal.SIGTERM)

@@ -19,13 +19,14 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextvars import Context, ContextVar, copy_context
+from multiprocessing import popen_fork
 from multiprocessing.pool import ApplyResult, IMapIterator, Pool, ThreadPool
 from multiprocessing.process import BaseProcess
 from types import ModuleType
 from typing import Any, NamedTuple
 
 from ._code_origin import get_package, is_application_function, is_called_by_application
-from ._fork_signals import finish_fork, prepare_fork
+from ._fork_signals import finish_fork, prepare_fork, terminate_fork
 from ._gevent import is_gevent_active, is_gevent_future
 from ._pool_jobs import PoolJob, PoolOwner, is_worker_alive, record_pool_creation, record_pool_use
 from ._process_marker import VARIABLE, MarkedJob, mark_fork, read_environment, read_process_file
@@ -236,7 +237,8 @@ def _record_fork() -> None:
     if work := _get_current_work():
         work.record_marked_process()
     is_pool_thread = hasattr(threading.current_thread(), _POOL_THREAD_ATTRIBUTE)
-    prepare_fork(is_handler_fork=bool(work or _pool_marker.get() or is_pool_thread))
+    if prepare_fork(is_handler_fork=bool(work or _pool_marker.get() or is_pool_thread)):
+        _wrap_method(popen_fork.Popen, "terminate", terminate_fork)
 
 
 def _mark_forked_child() -> None:

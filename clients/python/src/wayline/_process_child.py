@@ -157,7 +157,14 @@ class _RemoteTask:
         return reply
 
     def _capture_trace_context(self) -> dict[str, str] | None:
-        return capture_trace_context(self._trace_injector) if self._trace_injector else None
+        """Returns None to have the worker's process call the injector.
+
+        Its tracer does not exist in this process if it is set up under the `__main__` guard.
+        """
+        if self._trace_injector:
+            with contextlib.suppress(Exception):
+                return capture_trace_context(self._trace_injector)
+        return None
 
 
 def serve_jobs(connection: Connection, cancellations: Connection, lifeline: Connection) -> None:
