@@ -106,7 +106,8 @@ final class GuardedCommand implements AutoCloseable {
       throws IOException {
     this.remainingTime = remainingTime;
     marginCentis = toCentis(ttl) / 10;
-    directory = Files.createTempDirectory(Input.selectTemporaryDirectory(), "wayline-");
+    // The dot keeps it from a command's `rm -rf "$TMPDIR"/*`.
+    directory = Files.createTempDirectory(Input.selectTemporaryDirectory(), ".wayline-");
     permitFile = Files.createFile(directory.resolve("permit")).toFile();
     statusFile = directory.resolve("status").toFile();
     deadlineChain = new DeadlineChain(directory.toFile());

@@ -50,7 +50,9 @@ final class PipeReaders {
       if (inputReaderIds.contains(processId) && !isNullDevice(process.resolve("fd/0"))) {
         return true;
       }
-      return (namedPipeReaderIds.contains(processId) || hasNamedPipeArgument(process))
+      // A subshell has the arguments of its script, whatever it reads.
+      return (namedPipeReaderIds.contains(processId)
+              || (hasNamedPipeArgument(process) && ProcessStatus.hasExecutedProgram(processId)))
           && !hasDescriptor(processId, PipeReaders::isOwnNamedPipe);
     } catch (IOException _) {
       return false;
@@ -58,9 +60,16 @@ final class PipeReaders {
   }
 
   static boolean isOpeningPipe(int processId) {
+    try (Stream<Path> threads = Files.list(getDirectory(processId).resolve("task"))) {
+      return threads.anyMatch(PipeReaders::isThreadOpeningPipe);
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private static boolean isThreadOpeningPipe(Path thread) {
     try {
-      return OPEN_WAIT_CHANNELS.contains(
-          Files.readString(getDirectory(processId).resolve("wchan")));
+      return OPEN_WAIT_CHANNELS.contains(Files.readString(thread.resolve("wchan")));
     } catch (IOException _) {
       return false;
     }

@@ -22,7 +22,10 @@ record ProcessStatus(
     int stopSignal) {
   // Indexes among the fields that follow the name.
   private static final int FOREGROUND_GROUP_INDEX = 5;
+  private static final int FLAGS_INDEX = 6;
   private static final int EXIT_CODE_INDEX = 49;
+
+  private static final long PF_FORKNOEXEC = 0x40;
 
   boolean hasExited() {
     return state == 'Z' || state == 'X';
@@ -59,9 +62,8 @@ record ProcessStatus(
   /** Returns empty if the process no longer exists. */
   static Optional<ProcessStatus> readStatus(int id) {
     try {
-      String text = SmallFiles.readText(new File("/proc/" + id + "/stat"));
-      // The name, in parentheses, may have any character.
-      String[] fields = text.substring(text.lastIndexOf(')') + 1).strip().split(" ", -1);
+      String text = readStatFile(id);
+      String[] fields = splitFields(text);
       return fields.length <= EXIT_CODE_INDEX
           ? Optional.empty()
           : Optional.of(
@@ -76,5 +78,21 @@ record ProcessStatus(
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns false for a fork that still runs its parent's program. */
+  static boolean hasExecutedProgram(int id) throws IOException {
+    String[] fields = splitFields(readStatFile(id));
+    return fields.length > FLAGS_INDEX
+        && (Long.parseLong(fields[FLAGS_INDEX]) & PF_FORKNOEXEC) == 0;
+  }
+
+  private static String readStatFile(int id) throws IOException {
+    return SmallFiles.readText(new File("/proc/" + id + "/stat"));
+  }
+
+  private static String[] splitFields(String text) {
+    // The name, in parentheses, may have any character.
+    return text.substring(text.lastIndexOf(')') + 1).strip().split(" ", -1);
   }
 }

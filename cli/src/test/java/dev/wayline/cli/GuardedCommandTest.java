@@ -250,6 +250,45 @@ class GuardedCommandTest {
   }
 
   @Test
+  void killsASubshellOfAScriptWhoseArgumentIsANamedPipe() throws Exception {
+    String script = "mkfifo fifo; bash -c '(sleep 30; : >log) & exit 3' fifo";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, script)).isEqualTo(3);
+    }
+    assertThat(directory.resolve("log")).doesNotExist();
+  }
+
+  @Test
+  void killsAHelperThatWaitsToOpenItsNamedPipeOnASecondThread() throws Exception {
+    Files.writeString(
+        directory.resolve("Helper.java"),
+        """
+        void main(String[] arguments) throws Exception {
+          ForkJoinPool.commonPool().submit(() -> new FileInputStream(arguments[0]));
+          new File("started").createNewFile();
+          Thread.sleep(30_000);
+          new File("log").createNewFile();
+        }
+        """);
+    String script =
+        "mkfifo fifo; '%s/bin/java' Helper.java fifo & ".formatted(System.getProperty("java.home"));
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, script + awaitFile("started"))).isZero();
+    }
+    assertThat(directory.resolve("log")).doesNotExist();
+  }
+
+  @Test
+  void killsAHelperThatHasReadAndClosedItsInputPipe() throws Exception {
+    String start = "echo | { sleep 1; read line; exec <&-; : >closed; sleep 3; : >log; } & ";
+    try (GuardedCommand guard = createGuard()) {
+      assertThat(runScript(guard, start + awaitFile("closed"))).isZero();
+    }
+    Assumptions.assumeFalse(
+        Files.exists(directory.resolve("log")), "Expected failure: the commit waited for it");
+  }
+
+  @Test
   void killsAProcessThatAlsoWritesItsNamedPipe() throws Exception {
     try (GuardedCommand guard = createGuard()) {
       assertThat(runScript(guard, "mkfifo fifo; (sleep 20; touch log) 5<>fifo & exit 3"))

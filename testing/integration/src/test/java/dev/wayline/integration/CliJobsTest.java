@@ -205,6 +205,17 @@ class CliJobsTest extends CliFixture {
   }
 
   @Test
+  void commandThatEmptiesTmpdirIsCommitted() throws Exception {
+    shell.runScript(
+        """
+        mkdir scratch
+        TMPDIR="$PWD/scratch" wayline lease run emptied-tmpdir -- sh -c \\
+          'echo 1 >"$WAYLINE_NEW_STATE_FILE"; rm -rf "${TMPDIR:?}"/*'
+        test "$(wayline state get emptied-tmpdir)" = 1
+        """);
+  }
+
+  @Test
   void messageWithoutAKeyDoesNotInheritTheOuterKey() throws Exception {
     shell.runScript(
         """
