@@ -116,6 +116,11 @@ def use_task_block(task):
     return {"ignored": wayline.FollowUp("next", b"")}
 
 
+def return_from_task_block(task):
+    with task:
+        return wayline.Completion(b"state") if task.body else wayline.FollowUp("next", b"")
+
+
 def raise_http_error(task):
     raise urllib.error.HTTPError("http://example.invalid", 404, "Not Found", {}, None)
 

@@ -78,6 +78,27 @@ def test_handler_calls_its_task_and_returns_finished_greenlets(fake, run_program
     assert (len(fake.requests["complete"]), fake.requests["nack"]) == (1, [])
 
 
+def test_large_message_to_a_stopped_child_does_not_block_other_greenlets(run_program):
+    run_program(
+        """
+import signal
+from wayline._handler_process import _Child
+from wayline._process_protocol import Job
+
+if __name__ == "__main__":
+    signal.alarm(60)  # It ends a blocked hub.
+    child = _Child()
+    child.load_handler(int, lambda: True)
+    os.kill(child.process.pid, signal.SIGSTOP)
+    gevent.spawn(os.kill, child.process.pid, signal.SIGCONT)
+    child._connection.send(Job(bytes(8 << 20)))
+    assert child._receive_message() is None
+    child.process.kill()
+    child.close()
+"""
+    )
+
+
 def test_lock_excludes_other_greenlets(run_program):
     run_program(
         "with (lock := wayline._locks.create_reentrant_lock()):\n"

@@ -105,6 +105,11 @@ class TestEachIsolation:
         assert run_task(process_handlers.use_task_block, isolation=isolation)[0] == "complete"
         assert not caplog.records
 
+    @pytest.mark.parametrize(("body", "field"), [(b"", "follow_ups"), (b"state", "state")])
+    def test_result_from_a_block_is_committed(self, run_task, isolation, body, field):
+        _, fields = run_task(process_handlers.return_from_task_block, body, isolation=isolation)
+        assert fields.get(field)
+
     def test_error_in_a_block_fails_the_task(self, run_task, isolation):
         _, fields = run_task(process_handlers.use_task_block, b"fail", isolation=isolation)
         assert fields["dead_letter"]

@@ -152,3 +152,22 @@ def test_async_handler_runs_inside_an_async_test():
         return HandlerTester(write_body).run_task().ending
 
     assert asyncio.run(run_test()) == "completed"
+
+
+def test_follow_up_from_an_async_block_is_committed():
+    async def handle_task(task):
+        async with task:
+            return wayline.FollowUp("next", b"")
+
+    assert len(HandlerTester(handle_task).run_task(b"").follow_ups) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the block does not see a result from another context")
+def test_constant_from_a_block_is_committed():
+    follow_up = wayline.FollowUp("next", b"")
+
+    def handle_task(task):
+        with task:
+            return follow_up
+
+    assert HandlerTester(handle_task).run_task(b"").follow_ups

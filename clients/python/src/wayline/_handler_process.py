@@ -15,6 +15,7 @@ from typing import Any
 
 from ._cancellation import Cancellation, current_cancellation
 from ._clock import read_clock
+from ._gevent import CooperativeConnection, is_gevent_active
 from ._handler_work import adopt_process, record_work
 from ._process_child import serve_jobs
 from ._process_marker import MarkedJob
@@ -98,6 +99,8 @@ class _Child:
         self._connection, child_connection = context.Pipe()
         for each in self._connection, child_connection:  # Those of gevent do not block.
             os.set_blocking(each.fileno(), True)
+        if is_gevent_active():
+            self._connection = CooperativeConnection(self._connection)
         self._cancellations, child_cancellations = context.Pipe(duplex=False)
         child_lifeline, self._lifeline = context.Pipe(duplex=False)
         self.process = context.Process(

@@ -24,6 +24,7 @@ from ._protocol import (
 )
 from ._refunds import create_refund
 from ._renewer import Renewer, logger
+from ._result_tracker import ResultTracker
 from ._retry import DEFAULT_RETRY
 from ._tracing import add_trace_context, capture_trace_context, select_follow_up_context
 
@@ -63,6 +64,7 @@ class Task(LeaseHandle):
         self._needs_completion = True
         self._is_taken_over = False  # The worker has ended the lease, to end the handler's work.
         self._was_stopped = False
+        self._result_tracker = ResultTracker()
         self._retry = DEFAULT_RETRY
         self._trace_context: dict[str, str] | None = None  # From a handler's process.
         self._is_grace_period_over: Callable[[], bool] = lambda: False
@@ -145,6 +147,8 @@ class Task(LeaseHandle):
         traceback: TracebackType | None,
     ) -> None:
         if self._renewer.is_inherited():
+            return
+        if error is None and self._result_tracker.has_pending_result:
             return
         try:
             if error is None and self._needs_completion:

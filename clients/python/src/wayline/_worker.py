@@ -164,7 +164,8 @@ class WorkerLoop:
                 has_grace_period = self.group.grace_period is not None
                 is_over = self.group.is_grace_period_over if has_grace_period else None
                 timer = TaskTimer(task, self.handler, self.limits, is_over, self.backup_slot)
-                result = timer.call_handler()
+                with task._result_tracker.track_handler():
+                    result = timer.call_handler()
                 if not task._needs_completion or task._renewer.is_inherited():
                     return None
                 completion = create_completion(result)

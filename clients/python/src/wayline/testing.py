@@ -80,7 +80,8 @@ class HandlerTester:
             with task:
                 self._task = task
                 try:
-                    result = self._call_handler(task)
+                    with task._result_tracker.track_handler():
+                        result = self._call_handler(task)
                     check_finished(result)
                 except BaseException as error:
                     return_failed_task(task, error)
