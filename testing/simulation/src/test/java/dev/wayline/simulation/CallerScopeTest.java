@@ -97,6 +97,21 @@ final class CallerScopeTest {
     assertAccepted(OWN, "close_group {group: 'own-other'}");
   }
 
+  /** Of a follow-up's attributes, only {@code wayline.reason} is masked. */
+  @ParameterizedTest
+  @ValueSource(strings = {"own-g", "foreign-g"})
+  void cancelFollowUpHidesAForeignGroup(String group) {
+    assertAccepted(
+        ALL, "create_group {group: '%s' cancel_follow_ups {queue: 'own-q'}}".formatted(group));
+    assertAccepted(ALL, "cancel_group {group: '%s'}".formatted(group));
+
+    Response response = sendCall(OWN, "dequeue {queue: 'own-q' wait_ms: 10000}");
+
+    String name = response.getDequeue().getMessages(0).getAttributesOrDefault("wayline.group", "");
+    KnownIssue.expectFailureIf(
+        group.startsWith("foreign"), () -> assertThat(name).doesNotContain("foreign"));
+  }
+
   @Test
   void retryOfAnAppliedChangeIsNotDenied() {
     String redrive = "redrive_group {group: 'own-g' request_id: 'once'}";
