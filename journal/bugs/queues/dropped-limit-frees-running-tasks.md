@@ -9,7 +9,7 @@ A model found it as a tester. Two queues shared `max_concurrent` 2, and the one 
 
 **Fix.** A report also counts the deliveries in flight that are from before the last change of the names. For an omitted limit, the catalog keeps the lower of that and the share's units, and grants nothing.
 
-The partition knows these deliveries only in memory. A new owner takes all that are in flight when it first reports. That is a superset, so the units are freed later, never earlier, and no stored field is needed. It [needs feature level 5](limit-report-breaks-old-catalog.md).
+At first the partition knew these deliveries only in memory, and a new owner took all that were in flight. That [delayed other queues](dropped-limit-counts-later-deliveries.md), so each delivery now stores a hash of its limits. It [needs feature level 5](limit-report-breaks-old-catalog.md).
 
 **Rejected.** Keeping the share while the partition has any delivery is simpler, but a busy queue without a limit always has some, and would keep the units for ever. `laterDeliveriesOfTheQueueKeepNoUnit` guards against that.
 

@@ -7,7 +7,7 @@ A model found it as a tester, in a rolling upgrade from 0.5.0 on real processes.
 
 **Cause.** The field was meant for reports only, and the new catalog clears it. But the catalog of 0.5.0 stores a copy of the report, with its unknown fields, and refuses that row at its next load. The simulation missed it, because its old servers run the new code.
 
-**Fix.** A partition tracks no earlier deliveries below feature level 5.
+**Fix.** A partition counts only deliveries that started at feature level 5.
 
 **Cost.** Until the upgrade has ended, a dropped limit frees its units at once, as in 0.5.0.
 

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delivery counts for the limits under which it started, whatever its queue names later. */
 @ParameterizedClass
@@ -71,25 +70,33 @@ final class DroppedLimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "rename", "restart"})
-  void unitsAreFreeOnceTheDeliveriesOfTheLimitHaveEnded(String laterChange) {
+  @CsvSource({
+    "false, none", "false, add", "false, restart",
+    "true, add", "true, restart", "true, remove"
+  })
+  void unitsAreFreeOnceTheDeliveriesOfTheLimitHaveEnded(boolean isReplaced, String laterChange) {
     queues.putLimit(newConcurrency("other", 5));
+    queues.putLimit(newConcurrency("third", 5));
     queues.fillQueue("old", 1, 2, "slots");
-    queues.configureQueue("old", 1);
+    queues.configureQueue("old", 1, isReplaced ? new String[] {"other"} : new String[0]);
     queues.startWorkers("old", 2, 1, () -> 10 * WORK_MILLIS);
     script.measureMillisUntil(() -> queues.countMessages("old") == 4);
-    if (laterChange.equals("rename")) {
-      queues.configureQueue("old", 1, "other");
-    } else if (laterChange.equals("restart")) {
-      script.cluster.killAllServers();
-      script.cluster.startAllServers();
+    switch (laterChange) {
+      case "add" -> queues.configureQueue("old", 1, "other", "third");
+      case "remove" -> queues.configureQueue("old", 1);
+      case "restart" -> {
+        script.cluster.killAllServers();
+        script.cluster.startAllServers();
+      }
+      default -> {}
     }
     queues.startWorkers("new", 2, 1, () -> 1000);
 
     script.scheduler.runForMillis(WORK_MILLIS + 15_000);
 
+    // A report has one count for all dropped limits.
     KnownIssue.expectFailureIf(
-        laterChange.equals("restart"), () -> assertThat(queues.countMessages("new")).isEqualTo(4));
+        laterChange.equals("remove"), () -> assertThat(queues.countMessages("new")).isEqualTo(4));
   }
 
   @Test

@@ -216,6 +216,7 @@ public final class Claimer {
   private Outcome claimRows(CallView call, List<DeliveryRow> rows) {
     Command.Dequeue dequeue = call.getCommand().getDequeue();
     long deadlineMillis = root.getClockMillis() + dequeue.getVisibilityMs();
+    int limitNamesHash = scheduler.limit.shared.hashNames();
     for (DeliveryRow row : rows) {
       // The end of a lease that shares this root's commits arrives unasked, so it needs no probe.
       row.startAttempt(
@@ -223,6 +224,7 @@ public final class Claimer {
           root.getDeliveryNonce(),
           row.grant.isDurable() ? deadlineMillis : 0);
       AttemptHistory.recordStart(root, row, dequeue);
+      row.limitNamesHash = limitNamesHash;
     }
     boolean hasIdleWorkers =
         Iterables.any(rows, DeliveryRow::isTask) && listener.hasSpareConsumers();

@@ -44,6 +44,9 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
   /** 0 below feature level 4. */
   long startedWallMillis;
 
+  /** See {@link SharedQuotas#hashNames}. */
+  int limitNamesHash;
+
   /** Whether the partition's next owner learns that the row is unsent. */
   boolean isStoredAsUnsent;
 
@@ -98,6 +101,7 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
     nonce = message.getDeliveryNonce();
     owner = message.getOwner();
     startedWallMillis = message.getStartedWallMs();
+    limitNamesHash = message.getLimitNamesHash();
     isStoredAsUnsent = message.getIsUnsent();
     deadlineMillis = entry.getDeadlineMs();
     revision = entry.getRevision();
@@ -127,6 +131,7 @@ public final class DeliveryRow extends PriorityQueues.Node<DeliveryRow> {
                 .setDeliveryNonce(nonce)
                 .setOwner(owner)
                 .setStartedWallMs(startedWallMillis)
+                .setLimitNamesHash(limitNamesHash)
                 .setIsUnsent(isStoredAsUnsent)
                 .clearDueWallMs())
         .setDeadlineMs(deadlineMillis)

@@ -111,7 +111,6 @@ public final class InFlightLimit extends BackgroundJob {
 
   /** The quota can have fallen while the keys of the messages were being acquired. */
   boolean mayClaim(int messageCount) {
-    shared.trackEarlierDeliveries();
     return !isEnabled() || deliveries.getInFlightCount() + messageCount <= getQuota();
   }
 

@@ -2,6 +2,7 @@ package dev.wayline.core.queue.delivery;
 
 import com.google.common.collect.Iterables;
 import dev.wayline.api.Limits;
+import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.proto.ClaimId;
@@ -49,8 +50,8 @@ public final class SharedQuotas extends BackgroundJob {
   private List<LimitQuota> quotas = List.of();
 
   /**
-   * The deliveries from before this load or the last removal from {@link #trackedNames}, for as
-   * long as the catalog may count them for a limit that the queue has dropped.
+   * The deliveries that started under other limits than the present ones, for as long as the
+   * catalog may count them for a limit that the queue has dropped.
    */
   private List<DeliveryRow> earlierDeliveries = List.of();
 
@@ -126,16 +127,14 @@ public final class SharedQuotas extends BackgroundJob {
     }
   }
 
-  /** Precedes each claim, which a limit that the queue has dropped must not count. */
-  void trackEarlierDeliveries() {
-    // A catalog of 0.5.0 would store their count as an unknown field, and then fail to load.
-    if (!isRunning() || !root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_6)) {
-      return;
-    }
-    if (trackedNames == null || !listNames().containsAll(trackedNames)) {
-      earlierDeliveries = deliveries.listRows().stream().filter(DeliveryRow::isInFlight).toList();
-    }
-    trackedNames = listNames();
+  /**
+   * Identifies the queue's present limits. It is 0 if there are none, and below feature level 5: a
+   * catalog of 0.5.0 would store the count of earlier deliveries, and then fail to load.
+   */
+  int hashNames() {
+    return isEnabled() && root.getFeatureLevel().isActive(FeatureLevel.RELEASE_0_6)
+        ? Digests.computeCrc32c(partition.getQueue().getSettings().getLimits().toByteString()) | 1
+        : 0;
   }
 
   /** Follows each claim, once its messages are in flight. */
@@ -213,7 +212,14 @@ public final class SharedQuotas extends BackgroundJob {
   }
 
   private int countEarlierDeliveries() {
-    trackEarlierDeliveries();
+    if (trackedNames == null || !listNames().containsAll(trackedNames)) {
+      int currentHash = hashNames();
+      earlierDeliveries =
+          deliveries.listRows().stream()
+              .filter(row -> row.limitNamesHash != 0 && row.limitNamesHash != currentHash)
+              .toList();
+    }
+    trackedNames = listNames();
     earlierDeliveries =
         earlierDeliveries.stream()
             .flatMap(row -> row.listParts().stream())

@@ -109,7 +109,8 @@ public final class MessageRules {
               .setToken(shared.getToken())
               .setDeliveryNonce(shared.getDeliveryNonce())
               .setOwner(shared.getOwner())
-              .setStartedWallMs(shared.getStartedWallMs());
+              .setStartedWallMs(shared.getStartedWallMs())
+              .setLimitNamesHash(shared.getLimitNamesHash());
       if (attributeBytes > 0) {
         message.addAttributeLengths(attributeBytes);
       }
@@ -167,7 +168,7 @@ public final class MessageRules {
 
   public static Entry endDelivery(Entry entry, QueueSettings settings, long dueWallMillis) {
     QueuedMessage.Builder message =
-        entry.getMessage().toBuilder().clearHeldGroups().clearDeliveryNonce();
+        entry.getMessage().toBuilder().clearHeldGroups().clearDeliveryNonce().clearLimitNamesHash();
     int maxAttempts = settings.getMaxAttempts();
     if (maxAttempts != 0 && message.getAttempt() - message.getUncountedAttempts() >= maxAttempts) {
       message.setStatus(Status.DEAD);
