@@ -12,7 +12,7 @@ The timeout of a chunk also counted its time in the server's own queue. One fail
 
 | Part | Rule |
 |---|---|
-| `TransferWindow` | One for each endpoint and direction, shared by all loops. It limits the bytes in flight of objects above 64 KiB and commits above 512 KiB. The limit grows while transfers reach 8 MB/s, and shrinks while they do not. The target falls to 1.4 MB/s if a lone transfer is slow |
+| `TransferWindow` | One for each endpoint and direction, shared by all loops. It limits the bytes in flight of objects above 64 KiB and commits above 512 KiB. The limit grows while transfers reach 8 MB/s, and shrinks while they do not. The target [follows uncontended transfers](transfer-window-restricts-idle-link.md) if they are slower |
 | `TransferGroup` | New work whose first transfer cannot start within 0.4 to 0.8 s (a stream) or 1.5 to 3 s (a call) gets `OVERLOADED` before it has used the link. Later transfers wait |
 | Timeouts | A wait behind transfers that succeed does not count. A wait behind a silent store does, so that is still reported after 9.4 s |
 | Read-ahead, parallel chunks, hedges | Only while the window has room |

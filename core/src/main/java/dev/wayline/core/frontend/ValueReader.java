@@ -128,7 +128,7 @@ final class ValueReader implements Cancellable, ChunkCache.Subscriber {
   private void sendSlice(ByteString chunk) {
     if (!hasSentHeader) {
       hasSentHeader = true;
-      transfers = TransferGroup.createAdmitted();
+      transfers.markAdmitted();
       sink.onHeader(pointer.getState().toBuilder().clearData().build());
     }
     int sliceBytes = Math.min(chunk.size() - chunkOffset, sink.getMaxDataBytes());

@@ -205,7 +205,12 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
       sendToStore(null);
       return;
     }
-    waitingTransfer = new Transfer(operation.byteCount, context.loop, this::startTransfer);
+    waitingTransfer =
+        new Transfer(
+            operation.byteCount,
+            requireNonNull(group).isStream(),
+            context.loop,
+            this::startTransfer);
     if (window.startOrQueue(waitingTransfer)) {
       startTransfer();
     }

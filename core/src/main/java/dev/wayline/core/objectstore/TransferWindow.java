@@ -1,16 +1,15 @@
 package dev.wayline.core.objectstore;
 
 import dev.wayline.core.port.Loop;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 
 /**
  * Limits the bytes of large objects in flight on one link to what it carries at a good rate for
  * each. Without it, all transfers on a slow link time out together, after they have used the link.
- * The others wait in order of arrival. Thread-safe.
+ * The others wait in a {@link TransferQueue}. Thread-safe.
  *
- * <p>A transfer that beats its target time raises the limit, and a slower one lowers it. See
- * journal/bugs/store/concurrent-transfers-never-finish.md.
+ * <p>A transfer that beats its target time raises the limit, and a slower one lowers it. The target
+ * follows the duration of uncontended transfers, so only a delay that concurrency causes keeps the
+ * limit low. See journal/bugs/store/concurrent-transfers-never-finish.md.
  */
 final class TransferWindow {
   /** Smaller objects bypass the window. */
@@ -27,32 +26,35 @@ final class TransferWindow {
   private static final double TARGET_SLACK_MILLIS = 50;
   private static final double TARGET_BYTES_PER_MILLI = 8000;
 
-  /** Above the 1 MB/s that a store adapter demands. */
-  private static final double MIN_TARGET_BYTES_PER_MILLI = 1400;
-
-  /** A shorter transfer shows the latency, and not the rate. */
-  private static final int MIN_RATE_SAMPLE_BYTES = 1 << 20;
+  // 90% of a store adapter's timeout.
+  private static final double MAX_BASE_MILLIS = 2700;
+  private static final double MIN_BYTES_PER_MILLI = 1111;
 
   private static final double TOLERATED_SLOWDOWN = 1.5;
   private static final double DURATION_WEIGHT = 0.25;
 
-  private final SequencedSet<Transfer> waiting = new LinkedHashSet<>();
+  private final TransferQueue waiting = new TransferQueue();
   private double limitBytes = INITIAL_LIMIT_BYTES;
-  private double targetBytesPerMilli = TARGET_BYTES_PER_MILLI;
+
+  /** The duration of an uncontended transfer, as a multiple of that on a fast store. */
+  private double baselineRatio;
+
+  private boolean hasBaseline;
   private double meanDurationMillis;
   private long inFlightBytes;
-  private long waitingBytes;
   private long lastDeliveryMillis;
 
   /** One attempt of a request. */
   static final class Transfer {
-    private final int byteCount;
+    final int byteCount;
+    final boolean isStream;
     private final Loop loop;
     private final Runnable onTurn;
-    private boolean hasStartedAlone;
+    private boolean hasStartedUncontended;
 
-    Transfer(int byteCount, Loop loop, Runnable onTurn) {
+    Transfer(int byteCount, boolean isStream, Loop loop, Runnable onTurn) {
       this.byteCount = byteCount;
+      this.isStream = isStream;
       this.loop = loop;
       this.onTurn = onTurn;
     }
@@ -61,8 +63,7 @@ final class TransferWindow {
   /** Returns true if {@code transfer} may start now. Otherwise its {@code onTurn} runs later. */
   synchronized boolean startOrQueue(Transfer transfer) {
     if (!hasCapacity()) {
-      waiting.add(transfer);
-      waitingBytes += transfer.byteCount;
+      waiting.addTransfer(transfer);
       return false;
     }
     addInFlight(transfer);
@@ -71,19 +72,14 @@ final class TransferWindow {
 
   /** Returns false if {@code transfer} already has its turn, and so must be ended. */
   synchronized boolean tryRemoveWaiting(Transfer transfer) {
-    boolean wasWaiting = waiting.remove(transfer);
-    if (wasWaiting) {
-      waitingBytes -= transfer.byteCount;
-    }
-    return wasWaiting;
+    return waiting.removeTransfer(transfer);
   }
 
   /** Ends a transfer that has had its turn, without a measurement. */
   synchronized void releaseTransfer(Transfer transfer) {
     inFlightBytes -= transfer.byteCount;
     while (!waiting.isEmpty() && inFlightBytes < limitBytes) {
-      Transfer next = waiting.removeFirst();
-      waitingBytes -= next.byteCount;
+      Transfer next = waiting.removeNext();
       addInFlight(next);
       next.loop.execute(next.onTurn);
     }
@@ -102,25 +98,31 @@ final class TransferWindow {
       meanDurationMillis += DURATION_WEIGHT * (durationMillis - meanDurationMillis);
     }
     double elapsedMillis = Math.max(1, durationMillis);
-    if (deliveredBytes >= MIN_RATE_SAMPLE_BYTES
-        && transfer.hasStartedAlone
-        && inFlightBytes == transfer.byteCount) {
-      // A store may be slow for each connection, and yet carry many of them.
-      targetBytesPerMilli =
-          Math.clamp(
-              deliveredBytes / elapsedMillis / TOLERATED_SLOWDOWN,
-              MIN_TARGET_BYTES_PER_MILLI,
-              TARGET_BYTES_PER_MILLI);
-    }
     int byteCount = deliveredBytes > 0 ? deliveredBytes : transfer.byteCount;
-    double targetMillis = baseLatencyMillis + TARGET_SLACK_MILLIS + byteCount / targetBytesPerMilli;
-    // One round of transfers multiplies the limit by about this factor.
-    double factor = Math.min(MAX_GROWTH_FACTOR, targetMillis / elapsedMillis);
+    double fastMillis =
+        baseLatencyMillis + TARGET_SLACK_MILLIS + byteCount / TARGET_BYTES_PER_MILLI;
+    double maxMillis = MAX_BASE_MILLIS + byteCount / MIN_BYTES_PER_MILLI;
+    if (deliveredBytes > 0) {
+      updateBaseline(transfer, elapsedMillis / fastMillis);
+    } else if (elapsedMillis > maxMillis) {
+      // A baseline that includes contention may have caused this timeout.
+      baselineRatio = 0;
+      hasBaseline = true;
+    }
+    double speedRatio =
+        fastMillis * Math.max(1, TOLERATED_SLOWDOWN * baselineRatio) / elapsedMillis;
+    double timeoutRatio = maxMillis / elapsedMillis;
+    // One round of transfers multiplies the limit by about this factor. The square doubles the
+    // limit while transfers take their baseline, so that a burst starts before it is refused.
+    double factor =
+        Math.min(Math.min(MAX_GROWTH_FACTOR, timeoutRatio), speedRatio * Math.max(1, speedRatio));
     if (factor < 1) {
       double fraction = (double) transfer.byteCount / inFlightBytes;
       limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes * (1 - fraction * (1 - factor)));
     } else if (limitBytes < MAX_GROWTH_FACTOR * inFlightBytes) {
-      limitBytes += deliveredBytes * (factor - 1);
+      // No transfer times out even if the link is full. The last one to start exceeds the limit.
+      double maxLimitBytes = Math.max(limitBytes, inFlightBytes * timeoutRatio - byteCount);
+      limitBytes = Math.min(maxLimitBytes, limitBytes + deliveredBytes * (factor - 1));
     }
     releaseTransfer(transfer);
   }
@@ -132,7 +134,7 @@ final class TransferWindow {
 
   /** Returns whether a further transfer would wait for several rounds of others. */
   synchronized boolean isBacklogged() {
-    return waitingBytes > MAX_BACKLOG_ROUND_COUNT * limitBytes;
+    return waiting.getByteCount() > MAX_BACKLOG_ROUND_COUNT * limitBytes;
   }
 
   /** A copy helps a transfer that is slow by itself, and harms if the link is the reason. */
@@ -144,8 +146,21 @@ final class TransferWindow {
     return lastDeliveryMillis;
   }
 
+  /**
+   * The first sample counts even with contention, so that a first burst can grow. If the store gets
+   * slower, the limit falls until transfers are uncontended, and one sample ends that.
+   */
+  private void updateBaseline(Transfer transfer, double ratio) {
+    if (!hasBaseline
+        || (transfer.hasStartedUncontended
+            && inFlightBytes - transfer.byteCount < MIN_LIMIT_BYTES)) {
+      baselineRatio = Math.max(ratio, baselineRatio + DURATION_WEIGHT * (ratio - baselineRatio));
+      hasBaseline = true;
+    }
+  }
+
   private void addInFlight(Transfer transfer) {
-    transfer.hasStartedAlone = inFlightBytes == 0;
+    transfer.hasStartedUncontended = inFlightBytes < MIN_LIMIT_BYTES;
     inFlightBytes += transfer.byteCount;
   }
 }

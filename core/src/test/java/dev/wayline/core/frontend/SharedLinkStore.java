@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 
 /** A store behind a link whose requests share its bandwidth, with a real adapter's timeouts. */
 final class SharedLinkStore implements ObjectStore {
-  private static final long LATENCY_MILLIS = 50;
   private static final long STEP_MILLIS = 5;
 
+  long latencyMillis = 50;
   long bytesPerMilli;
   long maxRequestBytesPerMilli = Long.MAX_VALUE;
   long carriedBytes;
@@ -82,7 +82,7 @@ final class SharedLinkStore implements ObjectStore {
       exchange.remainingBytes -= shareBytes;
       if (exchange.remainingBytes <= 0) {
         exchanges.remove(exchange);
-        loop.schedule(LATENCY_MILLIS, exchange.onCarried);
+        loop.schedule(latencyMillis, exchange.onCarried);
       } else if (loop.getMonotonicMillis() >= exchange.deadlineMillis) {
         exchanges.remove(exchange);
         exchange.onTimeout.run();

@@ -1,6 +1,7 @@
 package dev.wayline.core.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.api.v1.Failure;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +98,94 @@ final class SlowLinkTest {
 
     // One at a time, they would need 160 s.
     runUntilCount(values::size, 16, 40_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1200, 50, 3000000",
+    "2000, 50, 100000",
+    "2000, 50, 900000",
+    "2000, 50, 4000000",
+    "1000000, 400, 100000",
+    "1000000, 400, 900000",
+    "1000000, 1000, 4000000"
+  })
+  void concurrencyGrowsWhileItRaisesThroughput(
+      int requestBytesPerMilli, int latencyMillis, int byteCount) {
+    int writerCount = 32;
+    int[] writeCount = startRepeatedWrites(writerCount, byteCount);
+    loop.runForMillis(500);
+    link.maxRequestBytesPerMilli = requestBytesPerMilli;
+    link.latencyMillis = latencyMillis;
+    long writeMillis = (long) latencyMillis + byteCount / requestBytesPerMilli;
+    loop.runForMillis(25 * writeMillis);
+    writeCount[0] = 0;
+    failureCodes.clear();
+
+    loop.runForMillis(10 * writeMillis);
+
+    assertThat(writeCount[0]).isGreaterThanOrEqualTo(8 * writerCount);
+    assertThat(failureCodes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200, 3000000", "1000, 4000000"})
+  void concurrencyGrowsOnTheSlowestConnections(int requestBytesPerMilli, int byteCount) {
+    link.maxRequestBytesPerMilli = requestBytesPerMilli;
+    int[] writeCount = startRepeatedWrites(12, byteCount);
+
+    loop.runForMillis(12L * (byteCount / requestBytesPerMilli + 60));
+
+    assertThat(writeCount[0]).isGreaterThan(12 * 7);
+  }
+
+  /** A known issue: a second chunk would make both time out if the link were the limit. */
+  @Test
+  void concurrencyRecoversOnTheSlowestConnectionsAfterAnOutage() {
+    link.maxRequestBytesPerMilli = 0;
+    int[] writeCount = startRepeatedWrites(12, SEGMENT.size());
+    loop.runForMillis(30_000);
+    link.maxRequestBytesPerMilli = 1000;
+
+    loop.runForMillis(60_000);
+
+    assertThat(writeCount[0]).isGreaterThan(10);
+    assertThatThrownBy(() -> assertThat(writeCount[0]).isGreaterThan(40), "the issue is fixed")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("Expected failure of a known issue");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 50", "1000000, 400"})
+  void firstBurstToADistantStoreIsNotRefused(int requestBytesPerMilli, int latencyMillis) {
+    link.maxRequestBytesPerMilli = requestBytesPerMilli;
+    link.latencyMillis = latencyMillis;
+    startRepeatedWrites(60, 900_000);
+
+    loop.runForMillis(5000);
+
+    assertThat(failureCodes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 12, 3000000", "20000, 60, 3000000", "10000, 250, 100000"})
+  void streamsFinishWhileCallsFillTheLink(int bytesPerMilli, int writerCount, int byteCount) {
+    link.bytesPerMilli = bytesPerMilli;
+    startRepeatedWrites(writerCount, byteCount);
+    loop.runForMillis(5000);
+
+    startUploads(2, 24);
+    runUntilCount(values::size, 2, 20_000);
+  }
+
+  @Test
+  void callsFinishWhileStreamsFillTheLink() {
+    link.bytesPerMilli = 20_000;
+    startUploads(14, 200);
+    loop.runForMillis(5000);
+
+    int[] writeCount = startRepeatedWrites(4, 900_000);
+    runUntilCount(() -> Math.min(20, writeCount[0]), 20, 10_000);
   }
 
   @Test
@@ -213,6 +303,30 @@ final class SlowLinkTest {
             TransferGroup.createForBackground(),
             onWritten,
             failure -> failureCodes.add(failure.getCode()));
+  }
+
+  /** Returns the counter of the writes that have succeeded. */
+  private int[] startRepeatedWrites(int writerCount, int byteCount) {
+    int[] writeCount = {0};
+    for (int index = 0; index < writerCount; index++) {
+      repeatWrite(getStorage(index), SEGMENT.substring(0, byteCount), writeCount);
+    }
+    return writeCount;
+  }
+
+  private void repeatWrite(Storage storage, ByteString body, int[] writeCount) {
+    Runnable repeat = () -> repeatWrite(storage, body, writeCount);
+    storage
+        .store()
+        .putData(
+            "0/data/item",
+            body,
+            TransferGroup.createForCall(),
+            () -> {
+              writeCount[0]++;
+              loop.execute(repeat);
+            },
+            failure -> scheduleRetry(failure, repeat));
   }
 
   private void startUploads(int writerCount, int sliceCount) {
