@@ -13,4 +13,4 @@ These 132 were caught, half of them by seed 8 and the last by seed 397, and each
 | `rollback-marker-ignored` | It needs a rollback and a repeat of one particular write | A new case of `RollbackDetectionTest` |
 | `side-takes-over-in-outage` | Its directed test depends on a race after the outage, which an unrelated change shifted | `ServingSideTest`, with ten lengths of the outage, of which three catch it |
 
-A random seed costs about 2 CPU seconds, so 20,000 take over 20 minutes of 32 otherwise idle cores. Only seeds 8000001 to 8010000 were run, at 49c2e6e4, and [three failed](../../docs/known-issues.md#seeds-that-fail-in-the-simulation).
+A random seed costs about 2 CPU seconds, so 20,000 take over 20 minutes of 32 otherwise idle cores. Only seeds 8000001 to 8010000 were run, at 49c2e6e4, and [three failed](../../docs/known-issues.md).
