@@ -37,5 +37,7 @@ At first that drain ran at 30 tasks a second for over two minutes in `objects`, 
 
 With heaps of 4,900 MiB, in `packed`, 2 million keys with five tasks each drained completely in one run. It had stopped after 1.19 million tasks before.
 
+Two later fixes refine this one: [the turns](held-key-delays-free-task.md) and [the number of keys](held-keys-stop-queue.md).
+
 **Cost.** A task with its own key pays a few comparisons of integers for each dequeue. A queue can have about 11,000 keys with blocked tasks on a server for each 256 MiB of heap. Beyond that its dequeues get `OVERLOADED`
 until some keys are released, and tasks behind them wait. While keys are deferred, `blocked_count` includes their tasks, a listing shows them as both ready and blocked, and a dequeue that finds nothing gets `UNAVAILABLE`.

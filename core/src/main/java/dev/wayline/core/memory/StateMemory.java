@@ -283,6 +283,12 @@ public final class StateMemory {
     return tenants.isWithinShare(tenantHash, (budgetBytes - usedBytes.get()) / 2);
   }
 
+  /** Negates {@link #isWithinHalfShare}, without request records, unless those exhaust memory. */
+  public boolean exceedsHalfShareBeyondRecords(long tenantHash) {
+    long freeBytes = budgetBytes - usedBytes.get() + recordBytes.get();
+    return isExhausted() || !tenants.isWithinShare(tenantHash, freeBytes / 2);
+  }
+
   /** On a full server, no tenant is within its share. */
   public boolean isWithinShare(long tenantHash) {
     return tenants.isWithinShare(tenantHash, budgetBytes - usedBytes.get());

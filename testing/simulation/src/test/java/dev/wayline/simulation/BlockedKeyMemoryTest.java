@@ -126,6 +126,29 @@ final class BlockedKeyMemoryTest {
     assertThat(ackTasks(keys.size())).containsExactlyInAnyOrderElementsOf(expectedBodies);
   }
 
+  /** The queue's share has no space for a poll of each key, but for their rows. */
+  @Test
+  void heldKeysBeyondTheShareOfTheirQueueDelayNoFreeKey() {
+    List<String> keys = listKeys(750);
+    List<ByteString> heldBodies = enqueueBeforeFreeTask(keys);
+
+    assertThat(pollTasks()).extracting(Delivery::getKey).containsExactly("free");
+
+    // The oldest keys have lost their polls.
+    releaseKeys(keys.subList(0, 10));
+    assertThat(ackTasks(10)).containsExactlyInAnyOrderElementsOf(heldBodies.subList(0, 10));
+  }
+
+  @Test
+  void heldKeysWhoseRowsExceedTheShareOfTheirQueueDelayNoFreeKey() {
+    enqueueBeforeFreeTask(listKeys(4000));
+
+    List<Delivery> tasks = pollTasks();
+
+    KnownIssue.expectFailure(
+        () -> assertThat(tasks).extracting(Delivery::getKey).containsExactly("free"));
+  }
+
   @Test
   void partitionWithMoreKeysThanItsServerCanOpenDrainsByPriority() {
     List<String> keys = listKeys(STORED_KEY_COUNT);
@@ -207,6 +230,28 @@ final class BlockedKeyMemoryTest {
     }
     blockAllTasks(20 * keys.size());
     releaseKeys(keys);
+  }
+
+  /** Returns the bodies of the tasks of {@code heldKeys}. Each server then has 4 MB for state. */
+  private List<ByteString> enqueueBeforeFreeTask(List<String> heldKeys) {
+    script.acquireKeys(heldKeys);
+    List<ByteString> bodies = script.enqueueMessages(heldKeys);
+    script.enqueueMessages(List.of("free"));
+    restartServers(4_000_000);
+    return bodies;
+  }
+
+  /** Returns the tasks of the first of 20 dequeues that has any. */
+  private List<Delivery> pollTasks() {
+    List<Delivery> tasks = List.of();
+    for (int count = 0; count < 20 && tasks.isEmpty(); count++) {
+      var dequeue =
+          newDequeue(QUEUE).setMaxMessages(BATCH_SIZE).setWaitMs(2000).setVisibilityMs(600_000);
+      Response response = script.clients.createCall(dequeue).withRetries(false).awaitResponse();
+      tasks = response.getDequeue().getMessagesList();
+      script.scheduler.runForMillis(100);
+    }
+    return tasks;
   }
 
   private void blockAllTasks(int taskCount) {

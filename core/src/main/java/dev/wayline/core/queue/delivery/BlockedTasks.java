@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.proto.BlockedKey;
@@ -76,7 +77,13 @@ public final class BlockedTasks {
   /** The keys of a priority that are checked or unblocked at any usage. They fill one reply. */
   private static final int MIN_OPEN_KEY_COUNT = 128;
 
+  /** Beyond this ratio, the queue is refused rather than losing more of its polls at once. */
+  private static final int MAX_DEFERRED_PER_WATCHED_KEY = 3;
+
   private static final long RESUME_INTERVAL_MILLIS = 2000;
+
+  /** The intervals within which all deferred keys are checked, even if memory stays short. */
+  private static final int INTERVALS_PER_ROTATION = 15;
 
   private final Partition partition;
   private final Subqueue.Listener listener;
@@ -92,12 +99,16 @@ public final class BlockedTasks {
   private final PriorityQueues<BusyKey> unblockedKeys = new PriorityQueues<>();
   final TurnDebts turnDebts = new TurnDebts(unblockedKeys::countNodes);
   private final PriorityQueues<BusyKey> deferredKeys = new PriorityQueues<>();
+  private final PriorityQueues<BusyKey> watchedKeys = new PriorityQueues<>();
   private final Set<String> changedNames = new LinkedHashSet<>();
   private final OldestRowFinder oldestFinder;
   private long messageCount;
   private int keyCount;
   private int unreachableCount;
   private boolean isResumeScheduled;
+
+  /** How many more keys that are deferred again in this interval are replaced by the next ones. */
+  private int rotationCount;
 
   /** The monotonic time up to which checks have been charged, so that overlaps count once. */
   private long checkChargeMillis = Long.MIN_VALUE;
@@ -142,6 +153,33 @@ public final class BlockedTasks {
     scheduleResume();
   }
 
+  /**
+   * Replaces the polls of held keys with periodic checks, lowest priority first, if only its share
+   * keeps the queue from reaching the tasks behind theirs. It frees enough for other partitions
+   * too.
+   */
+  void deferWatchedKeys() {
+    StateMemory memory = partition.root.getStateMemory();
+    if (watchedKeys.size() == 0 || memory.isFull() || memory.isWithinShare(getTenantHash())) {
+      return;
+    }
+    for (MessagePriority priority : PriorityRules.HIGHEST_FIRST.reversed()) {
+      for (BusyKey key;
+          (key = watchedKeys.peekFirst(priority)) != null
+              && deferredKeys.size() < MAX_DEFERRED_PER_WATCHED_KEY * watchedKeys.size()
+              && memory.exceedsHalfShareBeyondRecords(getTenantHash()); ) {
+        deferKey(key);
+      }
+    }
+    scheduleResume();
+  }
+
+  private void deferKey(BusyKey key) {
+    setState(key, State.DEFERRED);
+    changedNames.add(key.name);
+    saveChanges();
+  }
+
   private boolean mayResumeKey(MessagePriority priority) {
     int checkCount = firstChecks.countNodes(priority);
     return checkCount + unblockedKeys.countNodes(priority) < MIN_OPEN_KEY_COUNT
@@ -156,6 +194,7 @@ public final class BlockedTasks {
           RESUME_INTERVAL_MILLIS,
           () -> {
             isResumeScheduled = false;
+            rotationCount = deferredKeys.size() / INTERVALS_PER_ROTATION;
             resumeKeys();
           });
     }
@@ -425,7 +464,7 @@ public final class BlockedTasks {
     waitingKeys.forEach(key -> key.subqueues = null);
     waitingKeys.clear();
     keysByName.clear();
-    List.of(firstChecks, unblockedKeys, deferredKeys)
+    List.of(firstChecks, unblockedKeys, deferredKeys, watchedKeys)
         .forEach(queues -> queues.listNodes().forEach(queues::remove));
   }
 
@@ -471,6 +510,7 @@ public final class BlockedTasks {
       switch (key.state) {
         case DEFERRED -> deferredKeys.remove(key);
         case CHECKING -> firstChecks.remove(key);
+        case WATCHED -> watchedKeys.remove(key);
         default -> unblockedKeys.remove(key);
       }
     }
@@ -495,6 +535,8 @@ public final class BlockedTasks {
         && key.queuedPriority != key.getSubqueues().findTopPriority()) {
       firstChecks.put(key.getSubqueues().findTopPriority(), key);
       key.checkStartMillis = partition.root.getMonotonicMillis();
+    } else if (key.state == State.WATCHED) {
+      watchedKeys.put(key.getSubqueues().findTopPriority(), key);
     } else if (key.state == State.DEFERRED) {
       deferredKeys.put(
           key.closedSubqueues != null
@@ -536,11 +578,13 @@ public final class BlockedTasks {
     boolean isUnreachable = Failures.isRetryable(reply.getFailure().getCode());
     if ((isUnreachable || reply.getLease().getHeld())
         && hasDeferredKeys()
-        && partition.root.getStateMemory().isFullBeyondRecords()) {
+        && partition.root.getStateMemory().exceedsHalfShareBeyondRecords(getTenantHash())) {
       // The keys take turns, so that held ones cannot keep a free one deferred.
-      setState(key, State.DEFERRED);
-      changedNames.add(key.name);
-      saveChanges();
+      deferKey(key);
+      if (rotationCount > 0) {
+        rotationCount--;
+        resumeKeys();
+      }
       return;
     }
     if (isUnreachable) {

@@ -405,6 +405,7 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
   }
 
   private boolean lacksMemory() {
+    scheduler.blocked.deferWatchedKeys();
     long queueHash = partition.getRoutes().digest().high();
     return !root.getStateMemory().tryAdmitWork(queueHash, root.getMonotonicMillis());
   }
@@ -424,9 +425,11 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
 
   /**
    * Frees the returned messages of a queue that has exceeded its share of the memory. They never
-   * expire, and the consumers that other partitions refuse because of them may never come here.
+   * expire, and the consumers that other partitions refuse because of them may never come here. The
+   * same holds for the polls of held keys.
    */
   public void freeUnclaimedDeliveries() {
+    scheduler.blocked.deferWatchedKeys();
     if (deliveries.getReadyCount() > 0
         && (waiters.isEmpty() || !scheduler.hasReady())
         && claimer.isIdle()
