@@ -6,7 +6,6 @@ import dev.wayline.core.async.Backoff;
 import dev.wayline.core.async.Priority;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.StoreGuard.Barrier;
-import dev.wayline.core.objectstore.TransferWindow.Transfer;
 import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.ObjectStore.Failed;
 import dev.wayline.core.port.ObjectStore.Found;

@@ -1,6 +1,5 @@
 package dev.wayline.core.objectstore;
 
-import dev.wayline.core.objectstore.TransferWindow.Transfer;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 

@@ -1,7 +1,5 @@
 package dev.wayline.core.objectstore;
 
-import dev.wayline.core.port.Loop;
-
 /**
  * Limits the bytes of large objects in flight on one link to what it carries at a good rate for
  * each. Without it, all transfers on a slow link time out together, after they have used the link.
@@ -43,22 +41,6 @@ final class TransferWindow {
   private double meanDurationMillis;
   private long inFlightBytes;
   private long lastDeliveryMillis;
-
-  /** One attempt of a request. */
-  static final class Transfer {
-    final int byteCount;
-    final boolean isStream;
-    private final Loop loop;
-    private final Runnable onTurn;
-    private boolean hasStartedUncontended;
-
-    Transfer(int byteCount, boolean isStream, Loop loop, Runnable onTurn) {
-      this.byteCount = byteCount;
-      this.isStream = isStream;
-      this.loop = loop;
-      this.onTurn = onTurn;
-    }
-  }
 
   /** Returns true if {@code transfer} may start now. Otherwise its {@code onTurn} runs later. */
   synchronized boolean startOrQueue(Transfer transfer) {
