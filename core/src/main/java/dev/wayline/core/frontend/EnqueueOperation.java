@@ -158,7 +158,8 @@ final class EnqueueOperation {
     /** Only a request without an ID, which nobody can repeat, may depend on the present count. */
     private int getRoutingCount(QueueRoutes queue) {
       if (request.getPartitionCount() != 0) {
-        return queue.fromPublicCount(request.getPartitionCount());
+        int count = queue.fromPublicCount(request.getPartitionCount());
+        return PartitionCaller.isUsable(clientRequest, queue, count) ? count : queue.getBaseCount();
       }
       return request.getRequestId().isEmpty()
           ? queue.entry().getPartitionCount()

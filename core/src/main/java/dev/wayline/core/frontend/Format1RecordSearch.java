@@ -42,7 +42,14 @@ final class Format1RecordSearch {
         hasRecord -> {
           int first = hasRecord ? format1Index : index;
           PartitionCaller.reserveShards(
-              clientRequest, queue, first + 1, () -> onIndex.accept(first));
+              clientRequest,
+              queue,
+              first + 1,
+              () ->
+                  onIndex.accept(
+                      PartitionCaller.isUsable(clientRequest, queue, first + 1)
+                          ? first
+                          : first % queue.getBaseCount()));
         });
   }
 

@@ -9,6 +9,7 @@ import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.cluster.placement.Owner;
 import dev.wayline.core.objectstore.FeatureLevel;
 import dev.wayline.core.objectstore.RootId;
+import dev.wayline.core.objectstore.ShardMap;
 import dev.wayline.core.objectstore.Storage;
 import dev.wayline.core.proto.Command;
 import dev.wayline.core.proto.Outcome;
@@ -80,9 +81,10 @@ final class PartitionCaller {
   }
 
   /**
-   * Runs {@code onReserved} once the roots of the first {@code partitionCount} partitions may be
-   * used. A request from before a restore can name shards beyond the bucket's index limit. It must
-   * start there nevertheless, because its retry would, once a doubling has raised that limit.
+   * Runs {@code onReserved} once {@link #isUsable} is true for {@code partitionCount}, or the count
+   * is known to be made up. A request from before a restore can name shards beyond the bucket's
+   * index limit. It must start there nevertheless, because its retry would, once a doubling has
+   * raised that limit.
    */
   static void reserveShards(
       ClientRequest clientRequest, QueueRoutes queue, int partitionCount, Runnable onReserved) {
@@ -93,6 +95,16 @@ final class PartitionCaller {
     }
     if (indexLimit == counts.getIndexLimit()) {
       onReserved.run();
+      return;
+    }
+    if (queue.format().getGeneration() == 0) {
+      // Without a restore or a recovery, no valid number exceeds the catalog's present limit.
+      clientRequest
+          .getSender()
+          .sendCommand(
+              RootId.CATALOG,
+              ShardMap.createQuery().setTimeoutMs(clientRequest.getRemainingMillis()),
+              clientRequest.onSuccess(_ -> onReserved.run()));
       return;
     }
     if (!clientRequest.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
@@ -114,6 +126,12 @@ final class PartitionCaller {
             update,
             clientRequest.onSuccess(
                 _ -> reserveShards(clientRequest, queue, partitionCount, onReserved)));
+  }
+
+  /** Returns whether the roots of the first {@code partitionCount} partitions may be used. */
+  static boolean isUsable(ClientRequest clientRequest, QueueRoutes queue, int partitionCount) {
+    int indexLimit = clientRequest.getSender().getShardMap().getCounts().getIndexLimit();
+    return partitionCount <= queue.getMaxCount(indexLimit);
   }
 
   /** Sends a command to one partition. */

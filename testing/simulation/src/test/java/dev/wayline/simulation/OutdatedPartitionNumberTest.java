@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,9 +31,43 @@ final class OutdatedPartitionNumberTest {
   private static final int BASE_COUNT = 2;
   private static final int GROWN_COUNT = 8;
   private static final int REQUEST_COUNT = 8;
+  private static final String NEW_BUCKET = "new-bucket";
 
   private final ScriptedCluster script =
       new ScriptedCluster(Simulations.createSimulation(Layout.PACKED, 3, BASE_COUNT, _ -> {}));
+
+  @BeforeEach
+  void restoreBucket(TestInfo test) {
+    if (!test.getTags().contains(NEW_BUCKET)) {
+      StoppedBucket.convertBucket(script, BASE_COUNT);
+    }
+  }
+
+  @Test
+  @Tag(NEW_BUCKET)
+  void madeUpNumbersReserveNoShardInABucketThatWasNeverRestored() {
+    sendEnqueues(
+        index ->
+            index % 2 == 0
+                ? newEnqueueWithGrownCount()
+                : EnqueueRequest.newBuilder().setPartition(getShardNumber(index)));
+    assertThat(script.getStatistics().getReadyCount()).isEqualTo(REQUEST_COUNT);
+    IntStream.range(0, GROWN_COUNT).forEach(this::dequeueFromShard);
+
+    assertThat(script.cluster.getBucket().getShards().getCounts().getIndexLimit())
+        .isEqualTo(BASE_COUNT);
+  }
+
+  @Test
+  @Tag(NEW_BUCKET)
+  void enqueueWithAMadeUpCountIsAppliedOnceAcrossDoublings() {
+    sendEnqueues(_ -> newEnqueueWithGrownCount());
+    script.cluster.awaitShardCount(GROWN_COUNT);
+    sendEnqueues(_ -> newEnqueueWithGrownCount());
+    long readyCount = script.getStatistics().getReadyCount();
+
+    KnownIssue.expectFailure(() -> assertThat(readyCount).isEqualTo(REQUEST_COUNT));
+  }
 
   @Test
   void enqueueWithAPartitionCountIsAppliedOnceAcrossDoublings() {
