@@ -279,16 +279,21 @@ final class PartitionMachine {
     return !hasBackgroundWork()
         // An eviction discards the state of a partition that has no catalog entry.
         && (getQueue().getVersion() > 0 || !partition.getState().hasPendingIndexLimit())
-        && scheduler.deliveries.getMessageCount()
-                + scheduler.locks.getLockCount()
-                + scheduler.blocked.getMessageCount()
-                + consumers.getWaiterCount()
-            == 0
+        && !isHeldByConsumers()
         && consumers.isIdle()
         && enqueuer.isIdle()
         && administration.isIdle()
         && load.isIdle()
         && scheduler.listScans(true).stream().noneMatch(SharedScan::isRunning);
+  }
+
+  /** Returns whether deliveries, blocked tasks or waiters keep the partition in memory. */
+  boolean isHeldByConsumers() {
+    return scheduler.deliveries.getMessageCount()
+            + scheduler.locks.getLockCount()
+            + scheduler.blocked.getMessageCount()
+            + consumers.getWaiterCount()
+        > 0;
   }
 
   void onRootClosed() {

@@ -296,6 +296,9 @@ public final class Partitions implements StateMachine {
         machine.runMaintenance();
       }
     }
+    // Consumers have their own admission, and no relay may wait for them to release a partition.
+    long unheldCount = machines.values().stream().filter(m -> !m.isHeldByConsumers()).count();
+    machineMemory.addBytes(unheldCount * MACHINE_MEMORY_BYTES - machineMemory.getReservedBytes());
     scheduleMaintenance();
   }
 
@@ -309,7 +312,6 @@ public final class Partitions implements StateMachine {
     machine.evict();
     machines.remove(machine.getDigest());
     root.getMemory().addBytes(-MACHINE_MEMORY_BYTES);
-    machineMemory.addBytes(-MACHINE_MEMORY_BYTES);
   }
 
   private PartitionMachine getMachine(Digest digest) {
