@@ -15,13 +15,16 @@ Models found these as testers. Each ended a server with `OutOfMemoryError`, with
 
 **Fix.** Both use the listing pool.
 
-- The four listings of the catalog reserve their largest reply in the server that the client has called, which also bounds the replies on a peer link. The catalog reserves the real size until its commit. A listing of key policies shares the resident row there, and reserves nothing.
+- The four listings of the catalog reserve their reply in the server that the client has called, which also bounds the replies on a peer link. The catalog reserves the real size until its commit. A listing of key policies shares the resident row there, and reserves nothing.
+- `ListQueues` reserves its largest page. The other three reserve 256 KiB, within three quarters of the pool, and send that as `max_listing_bytes`. If the catalog's reply is larger, the server reserves the largest possible one and asks again.
 - `ClientRequest.reserveFanOut` reserves 1,500 bytes for each command, before the first is sent. It covers the operations on a whole queue, listings and edits of messages, and the lookups of follow-up queues that are not cached.
   A fan-out may fill three quarters of the pool and counts as at most half, so a lone one always fits.
 - The memory stays reserved until the last command has ended, although the first failure ends the attempt.
 
 A change that is refused after the catalog's step gets `OUTCOME_UNKNOWN`, and its retry finishes it. Bounding the concurrency of one call's lookups was rejected: each further round needs a commit of the catalog, and the number of calls would still be unbounded.
 
-**Cost.** The largest reply is reserved even in a small bucket. A server with a heap of up to 512 MiB runs 2 `ListSchedules` or 8 `ListQueues` at a time, and one `ListLimits`; others get `OVERLOADED`. A completion whose follow-up queues are cached reserves nothing.
+The first version always reserved the largest reply. A model, as tester, found that four clients of an empty catalog then had 35 of 40 `ListLimits` refused. Reserving the size of the last reply was rejected, because the catalog can have grown since.
 
-**Tests.** The tests of listings, counts, purges and lookups in `CallReservationTest` fail without the fix.
+**Cost.** A list above 256 KiB needs a second command. For those, and for all lists below feature level 5, a server with a heap of up to 512 MiB runs 2 `ListSchedules` at a time, or one `ListLimits`. It runs 8 `ListQueues`. Others get `OVERLOADED`. A completion whose follow-up queues are cached reserves nothing.
+
+**Tests.** The tests of listings, counts, purges and lookups in `CallReservationTest` fail without the fix, and `.concurrentListingsOfASmallCatalogSucceed` with the first version.

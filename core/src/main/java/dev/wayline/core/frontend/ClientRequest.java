@@ -40,6 +40,9 @@ final class ClientRequest implements Cancellable {
   /** A command with its call, timer, callbacks and reply. */
   private static final long COMMAND_MEMORY_BYTES = 1500;
 
+  /** What a listing of the catalog reserves at first. Every list of key policies fits. */
+  private static final int SMALL_LISTING_BYTES = Limits.MAX_KEY_POLICY_COUNT * Limits.MAX_KEY_BYTES;
+
   private static final Reply DISCONNECTED =
       Outcomes.createFailureReply(
           FailureCode.UNAVAILABLE, "The client's connection has closed; retry");
@@ -177,10 +180,38 @@ final class ClientRequest implements Cancellable {
     }
   }
 
-  /** Reserves memory until the attempt ends, or else fails the attempt. Call it at most once. */
+  /** Reserves memory until the attempt ends, or else fails the attempt. */
   boolean tryReserveListing(long byteCount) {
     return tryReserve(
         storage.stateMemory().getListingPool(), byteCount, /* maxFraction= */ 0.5, "listings");
+  }
+
+  /**
+   * Sends {@code listing} to the catalog, and reserves {@code maxBytes} only if its reply is large.
+   * A small one may use more of the pool than other listings, so that those cannot starve it.
+   */
+  void sendCatalogListing(Command.Builder listing, long maxBytes, Consumer<Reply> onReply) {
+    Runnable sendLargeListing =
+        () -> {
+          if (!isFinished && tryReserveListing(maxBytes)) {
+            sendCommand(RootId.CATALOG, listing, onReply);
+          }
+        };
+    MemoryPool pool = storage.stateMemory().getListingPool();
+    if (!storage.featureLevel().isActive(FeatureLevel.RELEASE_0_6)) {
+      sendLargeListing.run();
+    } else if (tryReserve(pool, SMALL_LISTING_BYTES, /* maxFraction= */ 0.75, "listings")) {
+      sendCommand(
+          RootId.CATALOG,
+          listing.clone().setMaxListingBytes(SMALL_LISTING_BYTES),
+          reply -> {
+            if (reply.getFailure().getCode() == FailureCode.TOO_LARGE) {
+              sendLargeListing.run();
+            } else {
+              onReply.accept(reply);
+            }
+          });
+    }
   }
 
   /** As {@link #tryReserveListing}. A nack that exceeds the pool is admitted alone. */
@@ -194,7 +225,9 @@ final class ClientRequest implements Cancellable {
   }
 
   private boolean tryReserve(MemoryPool pool, long byteCount, double maxFraction, String subject) {
-    responseMemory = pool.openReservation();
+    if (responseMemory == null) {
+      responseMemory = pool.openReservation();
+    }
     boolean isReserved = responseMemory.tryGrowTo(byteCount, maxFraction);
     if (!isReserved) {
       sendFailure(

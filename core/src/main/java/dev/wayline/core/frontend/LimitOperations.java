@@ -41,12 +41,9 @@ final class LimitOperations {
 
   static void listLimits(ClientRequest clientRequest) {
     clientRequest.requireLevel4("limits");
-    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
-      return;
-    }
-    clientRequest.sendCommand(
-        RootId.CATALOG,
+    clientRequest.sendCatalogListing(
         Command.newBuilder().setListLimits(Command.Empty.getDefaultInstance()),
+        MAX_LISTING_BYTES,
         clientRequest.respondWith(
             (response, reply) ->
                 response.getListLimitsBuilder().addAllLimits(reply.getLimitsList())));

@@ -44,12 +44,9 @@ final class PolicyOperations {
   }
 
   static void listPolicies(ClientRequest clientRequest) {
-    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
-      return;
-    }
-    clientRequest.sendCommand(
-        RootId.CATALOG,
+    clientRequest.sendCatalogListing(
         Command.newBuilder().setListKeyPolicies(Command.Empty.getDefaultInstance()),
+        MAX_LISTING_BYTES,
         clientRequest.respondWith(
             (response, reply) ->
                 response

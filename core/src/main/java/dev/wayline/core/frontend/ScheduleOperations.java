@@ -86,12 +86,9 @@ final class ScheduleOperations {
 
   static void listSchedules(ClientRequest clientRequest) {
     clientRequest.requireLevel4("schedules");
-    if (!clientRequest.tryReserveListing(MAX_LISTING_BYTES)) {
-      return;
-    }
-    clientRequest.sendCommand(
-        RootId.CATALOG,
+    clientRequest.sendCatalogListing(
         Command.newBuilder().setListSchedules(Command.Empty.getDefaultInstance()),
+        MAX_LISTING_BYTES,
         clientRequest.respondWith(
             (response, reply) ->
                 response.getListSchedulesBuilder().addAllSchedules(reply.getSchedulesList())));

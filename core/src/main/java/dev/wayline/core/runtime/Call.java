@@ -326,8 +326,12 @@ public final class Call implements CallView {
     }
   }
 
-  /** As {@link #addReplyBytes}, but fails the call if the listing pool lacks the space. */
+  /** As {@link #addReplyBytes}, but fails the call if its sender or {@code pool} lacks space. */
   public boolean tryReserveListing(MemoryPool pool, long byteCount) {
+    if (command.getMaxListingBytes() > 0 && byteCount > command.getMaxListingBytes()) {
+      sendFailure(FailureCode.TOO_LARGE, "exceeds max_listing_bytes");
+      return false;
+    }
     if (!pool.hasSpace(byteCount, 1)) {
       sendFailure(FailureCode.OVERLOADED, "exceeds the server's memory for listings");
       return false;

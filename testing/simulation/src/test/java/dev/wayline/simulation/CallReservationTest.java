@@ -41,6 +41,30 @@ final class CallReservationTest {
     assertExcessRefused(Collections.nCopies(200, list), FailureCode.OVERLOADED);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"LIST_SCHEDULES", "LIST_LIMITS", "LIST_KEY_POLICIES"})
+  void concurrentListingsOfASmallCatalogSucceed(Request.OperationCase operation) {
+    Request.Builder list = Request.newBuilder();
+    var field = Request.getDescriptor().findFieldByNumber(operation.getNumber());
+    list.setField(field, list.getField(field));
+    List<Response> responses = new ArrayList<>();
+
+    IntStream.range(0, 80).forEach(_ -> script.startUnrecorded(list, responses::add));
+    script.measureMillisUntil(() -> responses.size() == 80);
+
+    assertThat(responses).noneMatch(Response::hasFailure);
+  }
+
+  @Test
+  void concurrentListingsOfALargeCatalogAreBounded() {
+    IntStream.range(0, 80).forEach(index -> putLargeSchedule("schedule" + index, "0 0 29 2 *"));
+    Request.Builder list = Request.newBuilder();
+    list.getListSchedulesBuilder();
+
+    assertThat(script.sendUnrecorded(list).getListSchedules().getSchedulesCount()).isEqualTo(80);
+    assertExcessRefused(Collections.nCopies(8, list), FailureCode.OVERLOADED);
+  }
+
   @Test
   void concurrentCountsOfManyPartitionsAreBounded() {
     script.configureQueue(QueueSettings.newBuilder().setPartitions(Limits.MAX_PARTITION_COUNT));
@@ -158,9 +182,13 @@ final class CallReservationTest {
   }
 
   private void putLargeSchedule(String cron) {
+    putLargeSchedule("schedule", cron);
+  }
+
+  private void putLargeSchedule(String name, String cron) {
     Request.Builder put = Request.newBuilder();
     put.getPutScheduleBuilder()
-        .setSchedule("schedule")
+        .setSchedule(name)
         .setCron(cron)
         .setTimeZone("UTC")
         .setQueue(QUEUE)
