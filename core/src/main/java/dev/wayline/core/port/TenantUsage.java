@@ -1,5 +1,6 @@
 package dev.wayline.core.port;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -14,11 +15,17 @@ import java.util.concurrent.atomic.LongAdder;
 public final class TenantUsage {
   private static final int MAX_RATIO_TO_FREE_BYTES = 2;
 
+  /** So few blocked keys, about 128 in all tenants, have not caused a shortage. */
+  private static final long MAX_UNCHARGED_BLOCKED_BYTES = 512 << 10;
+
   private final AtomicLongArray bytesByHash;
+  private final AtomicLongArray blockedBytesByHash;
+  private final AtomicLong totalBlockedBytes = new AtomicLong();
   private final LongAdder totalBytes = new LongAdder();
 
   public TenantUsage(long budgetBytes) {
     bytesByHash = new AtomicLongArray(Math.clamp(budgetBytes >> 10, 1 << 10, 1 << 17) - 1);
+    blockedBytesByHash = new AtomicLongArray(bytesByHash.length());
   }
 
   /** A negative {@code byteCount} releases memory. */
@@ -27,10 +34,22 @@ public final class TenantUsage {
     totalBytes.add(byteCount);
   }
 
-  public long getBytes(long tenantHash) {
-    return bytesByHash.get(Math.floorMod(tenantHash, bytesByHash.length()));
+  /**
+   * As {@link #addBytes}, for keys with blocked tasks. Those stay for as long as their keys are
+   * held or their queue has no consumer, so they limit only their own tenant.
+   */
+  public void addBlockedBytes(long tenantHash, long byteCount) {
+    blockedBytesByHash.addAndGet(Math.floorMod(tenantHash, bytesByHash.length()), byteCount);
+    totalBlockedBytes.addAndGet(byteCount);
   }
 
+  public long getBytes(long tenantHash) {
+    int index = Math.floorMod(tenantHash, bytesByHash.length());
+    boolean chargesBlockedBytes = totalBlockedBytes.get() > MAX_UNCHARGED_BLOCKED_BYTES;
+    return bytesByHash.get(index) + (chargesBlockedBytes ? blockedBytesByHash.get(index) : 0);
+  }
+
+  /** Excludes the bytes of {@link #addBlockedBytes}. */
   public long getTotalBytes() {
     return totalBytes.sum();
   }

@@ -35,7 +35,7 @@ public final class MemoryAccount {
   }
 
   /**
-   * Charges counted memory to a tenant, at most until the root is closed. {@link WorkRows} does so
+   * Charges blocked keys to a tenant, at most until the root is closed. {@link WorkRows} does so
    * for leases and deliveries.
    */
   public void chargeTenant(long tenantHash, long byteCount) {
@@ -43,7 +43,7 @@ public final class MemoryAccount {
       bytesByTenant = bytesByTenant == null ? new HashMap<>(2) : bytesByTenant;
       bytesByTenant.merge(tenantHash, byteCount, Long::sum);
       bytesByTenant.remove(tenantHash, 0L);
-      total.getTenants().addBytes(tenantHash, byteCount);
+      total.getTenants().addBlockedBytes(tenantHash, byteCount);
     }
   }
 
@@ -93,7 +93,8 @@ public final class MemoryAccount {
     releaseMergeBuffer(mergeBytes);
     addRecordBytes(-recordBytes);
     if (bytesByTenant != null) {
-      bytesByTenant.forEach((hash, byteCount) -> total.getTenants().addBytes(hash, -byteCount));
+      bytesByTenant.forEach(
+          (hash, byteCount) -> total.getTenants().addBlockedBytes(hash, -byteCount));
       bytesByTenant = null;
     }
     total.addBytes(-reportedBytes);
