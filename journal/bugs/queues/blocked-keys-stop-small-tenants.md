@@ -17,4 +17,4 @@ A print at each refusal showed the same state in the six seeds that were examine
 
 **Wrong test.** Its first version gave `objects` 20 KB, which the six leases alone exceed, so it also failed with the fix. It now has 40 KB.
 
-**Test.** All cases of `BlockedKeyAdmissionTest` fail without the fix, in both layouts.
+**Test.** Five of the six cases of `BlockedKeyAdmissionTest` fail without the fix.
