@@ -113,7 +113,15 @@ def use_task_block(task):
     with task:
         if task.body:
             raise wayline.PermanentError("from the block")
-    return {"ignored": wayline.FollowUp("next", b"")}
+    return {"row_count": 1}
+
+
+def return_after_task_block(task):
+    with task:
+        pass
+    follow_up = wayline.FollowUp("next", b"")
+    results = {b"state": wayline.Completion(b"state"), b"nested": {"next": follow_up}}
+    return results.get(task.body, follow_up)
 
 
 def return_from_task_block(task):
@@ -177,6 +185,25 @@ def terminate_forks(task):
         process.join()
         exit_codes.append(process.exitcode)
     return wayline.Completion(b"%r" % exit_codes)
+
+
+def terminate_fork_that_misses_a_signal(task):
+    """The first SIGURG runs no handler, like one that arrives just before a blocking call."""
+    context = multiprocessing.get_context("fork")
+    is_signal_blocked = context.Event()
+
+    def discard_first_signal():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])
+        is_signal_blocked.set()
+        signal.sigwait([signal.SIGURG])
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGURG])
+        sleep_in_steps()
+
+    (process := context.Process(target=discard_first_signal)).start()
+    is_signal_blocked.wait()
+    process.terminate()
+    process.join()
+    return wayline.Completion(b"%d" % process.exitcode)
 
 
 def sleep_in_steps():

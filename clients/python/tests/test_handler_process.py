@@ -110,6 +110,14 @@ class TestEachIsolation:
         _, fields = run_task(process_handlers.return_from_task_block, body, isolation=isolation)
         assert fields.get(field)
 
+    @pytest.mark.parametrize("body", [b"", b"state", b"nested"])
+    def test_result_after_a_block_is_reported(self, run_task, isolation, body, caplog):
+        run_task(process_handlers.return_after_task_block, body, isolation=isolation)
+        wait_until(lambda: caplog.records)
+        [record] = caplog.records
+        assert record.levelname == "ERROR"
+        assert "follow-ups or state were dropped" in record.getMessage()
+
     def test_error_in_a_block_fails_the_task(self, run_task, isolation):
         _, fields = run_task(process_handlers.use_task_block, b"fail", isolation=isolation)
         assert fields["dead_letter"]
@@ -134,6 +142,7 @@ class TestEachIsolation:
         [
             (process_handlers.terminate_fork_pool, b"-15"),
             (process_handlers.terminate_forks, b"[-15, 7]"),
+            (process_handlers.terminate_fork_that_misses_a_signal, b"-15"),
             (process_handlers.signal_fork, b"0"),
         ],
     )

@@ -171,3 +171,19 @@ def test_constant_from_a_block_is_committed():
             return follow_up
 
     assert HandlerTester(handle_task).run_task(b"").follow_ups
+
+
+def return_follow_up_after_block(task):
+    with task:
+        pass
+    return wayline.FollowUp("next", b"")
+
+
+def test_result_after_a_block_is_reported(caplog):
+    HandlerTester(return_follow_up_after_block).run_task(b"")
+    assert "follow-ups or state were dropped" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="the block has completed the task before the result exists")
+def test_result_after_a_block_is_committed():
+    assert HandlerTester(return_follow_up_after_block).run_task(b"").follow_ups

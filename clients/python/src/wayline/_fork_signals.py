@@ -4,14 +4,19 @@ That handler does not exit, so `Pool.terminate` would wait for the fork without 
 keeps it, because a service manager signals every process, and the handler's work must then finish.
 """
 
+import contextlib
 import os
 import signal
 import threading
+import time
 from collections.abc import Callable
 from multiprocessing.popen_fork import Popen
 
+from ._background import ThreadStartError, start_thread
+
 # A process without a handler for it ignores it.
 _TERMINATION_SIGNAL = signal.SIGURG
+_RESEND_DELAYS = [0.05 * 2**exponent for exponent in range(11)]  # About 100 s in total.
 
 
 class _ForkState(threading.local):
@@ -54,7 +59,18 @@ def terminate_fork(original: Callable[[Popen], None], popen: Popen) -> None:
     """Wraps the `terminate` of `Popen`, whose subclasses implement the other start methods."""
     if popen.method == "fork":
         popen._send_signal(_TERMINATION_SIGNAL)  # type: ignore[attr-defined]
+        with contextlib.suppress(ThreadStartError):
+            start_thread(lambda: _resend_termination_signal(popen))
     original(popen)
+
+
+def _resend_termination_signal(popen: Popen) -> None:
+    """A signal that arrives just before a blocking call runs its handler only after that call."""
+    for delay in _RESEND_DELAYS:
+        time.sleep(delay)
+        if popen.returncode is not None:  # `poll` could take the exit code from a `join`.
+            return
+        popen._send_signal(_TERMINATION_SIGNAL)  # type: ignore[attr-defined]
 
 
 def _exit_on_termination(*_: object) -> None:

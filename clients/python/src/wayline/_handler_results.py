@@ -111,6 +111,15 @@ def create_completion(result: object) -> Completion:
     return Completion()
 
 
+def has_result_to_commit(result: object) -> bool:
+    """Returns whether `result` may hold follow-ups or a state."""
+    try:
+        completion = create_completion(result)
+    except TypeError:
+        return True
+    return completion.state is not None or bool(completion.follow_ups)
+
+
 def _iterate_nested_results(values: list[object]) -> Iterator[object]:
     """Yields the follow-ups and completions in objects of any class, and a record's generators.
 

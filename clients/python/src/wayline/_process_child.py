@@ -209,6 +209,7 @@ def _create_result(task: _RemoteTask, value: object) -> Result:
     except TypeError:
         if task._call_task("_needs_completion"):
             raise
+        task._call_task("_report_dropped_result")
         completion = Completion()
     follow_ups = list(completion.follow_ups)
     return Result(

@@ -62,6 +62,7 @@ class Task(LeaseHandle):
         self._receipt = message.receipt
         self._queue_path = queue_path
         self._needs_completion = True
+        self._has_completed = False  # By `complete`, which a block also calls.
         self._is_taken_over = False  # The worker has ended the lease, to end the handler's work.
         self._was_stopped = False
         self._result_tracker = ResultTracker()
@@ -113,6 +114,7 @@ class Task(LeaseHandle):
         `OutcomeUnknownError` the task is delivered again if, and only if, it did not complete.
         """
         response, _ = self._send_completion(Completion(state, follow_ups=follow_ups))
+        self._has_completed = True
         return int(response.get("version", 0))
 
     def nack(
@@ -161,6 +163,17 @@ class Task(LeaseHandle):
                 self._fail_attempt(error)
             else:
                 self._refund_attempt(error)  # KeyboardInterrupt is not the task's failure.
+
+    def _report_dropped_result(self) -> None:
+        """After a nack nothing is lost, because the message remains."""
+        if self._has_completed:
+            logger.error(
+                "the handler of message %s with key %r returned a result after `with task:` or"
+                " `complete` had completed the task, so the returned follow-ups or state were"
+                " dropped; pass them to `complete`, or return them without that block",
+                self.message_id,
+                self.key,
+            )
 
     def _is_progress(self, state: StateInfo | None) -> bool:
         """Only this delivery's token can have replaced the state that came with it."""

@@ -20,7 +20,7 @@ from ._errors import (
     OutcomeUnknownError,
     UnavailableError,
 )
-from ._handler_results import DeferredWorkError, create_completion
+from ._handler_results import DeferredWorkError, create_completion, has_result_to_commit
 from ._handler_slots import SlotUser
 from ._notifier import Notifier
 from ._renewer import logger
@@ -166,7 +166,11 @@ class WorkerLoop:
                 timer = TaskTimer(task, self.handler, self.limits, is_over, self.backup_slot)
                 with task._result_tracker.track_handler():
                     result = timer.call_handler()
-                if not task._needs_completion or task._renewer.is_inherited():
+                if task._renewer.is_inherited():
+                    return None
+                if not task._needs_completion:
+                    if has_result_to_commit(result):
+                        task._report_dropped_result()
                     return None
                 completion = create_completion(result)
             except HandlerCancelledError as error:

@@ -11,7 +11,7 @@ from . import aio
 from ._background import start_thread
 from ._caller import Caller
 from ._clock import read_clock
-from ._handler_results import check_finished, create_completion
+from ._handler_results import check_finished, create_completion, has_result_to_commit
 from ._memory_server import VISIBILITY, Attempt, MemoryServer, check_messages
 from ._models import NewMessage, encode_message
 from ._retry import DEFAULT_RETRY, RetryPolicy
@@ -88,6 +88,8 @@ class HandlerTester:
                     raise
                 if task._needs_completion:
                     task._send_completion(create_completion(result))
+                elif has_result_to_commit(result):
+                    task._report_dropped_result()
         finally:
             self._task = None
         return self.last_attempt
