@@ -86,7 +86,12 @@ public final class BucketBackup {
     }
     BackupManifest claim = claimTarget(format);
     ServerDetector servers = new ServerDetector(source);
-    partNameSeed = claim.getBackupId() + " " + servers.getFingerprint() + " " + readPrefixIds();
+    partNameSeed =
+        claim.getBackupId()
+            + " "
+            + servers.getFingerprint()
+            + " "
+            + readPrefixIds(claim.getBackupId());
     Thread.sleep(detectionTime);
     servers.checkNoServer();
 
@@ -143,9 +148,10 @@ public final class BucketBackup {
    * part's objects are under all of them, so the part is not done if one is on another endpoint
    * now.
    */
-  private List<Long> readPrefixIds() {
+  private List<Long> readPrefixIds(long backupId) {
     return Parallel.mapAll(
-        Transfer.listPrefixes("prefix-id"),
+        // With one name for all backups, a stale read could return the ID of a deleted one.
+        Transfer.listPrefixes("prefix-id-" + Long.toHexString(backupId)),
         CONCURRENCY,
         name -> {
           BackupManifest id =
