@@ -40,6 +40,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [consumer-matching](decisions/consumer-matching.md) | 2027-01-08 | How the coordinator sends consumers to partitions without oscillation. |  |
 | [credential-reload](decisions/credential-reload.md) | 2027-01-08 | Servers and clients load changed tokens and certificates without a restart. |  |
 | [damaged-values](decisions/damaged-values.md) | 2027-01-08 | A damaged inline value leaves its root readable, so that a holder can replace it. |  |
+| [downtime-or-clock-jump](decisions/downtime-or-clock-jump.md) | 2027-01-10 | After a stop of all servers, "never early" and "downtime counts" conflict if every available clock is wrong. The servers keep counting downtime. |  |
 | [duplicate-in-another-group](decisions/duplicate-in-another-group.md) | 2027-01-10 | A unique ID stores its message's group, replies list duplicates, and a duplicate that names another group fails its request. |  |
 | [ending-a-handlers-work](decisions/ending-a-handlers-work.md) | 2027-01-10 | After a task timeout or a grace period, the libraries keep renewing, kill the handler's subprocesses, wait for the rest, and end the process if a thread stays blocked. | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) (how Java finds the work) |
 | [evacuation](decisions/evacuation.md) | 2027-01-08 | How the cost and memory of copying live payloads out of mostly dead objects are bounded. |  |
@@ -104,6 +105,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [request-id-scope](decisions/request-id-scope.md) | 2027-01-10 | Records name their operation, no ID is reserved in a second root, and only the catalog can refuse an operation on a whole queue as a conflict. |  |
 | [request-routing](decisions/request-routing.md) | 2027-01-08 | A retry finds its request record whatever the queue's partition count has become. |  |
 | [resharding-under-load](decisions/resharding-under-load.md) | 2027-01-10 | A copy of keys survives its owner and cannot starve, tasks follow their keys' present shards, and a large cluster grows before its load; 3 to 24 servers and back then lost no lease. |  |
+| [restore-checks](decisions/restore-checks.md) | 2027-01-10 | A table says what a restore does with each stored field, and random chains of restores, recoveries and losses run under one pipeline. |  |
 | [resumed-old-servers](decisions/resumed-old-servers.md) | 2027-01-08 | What a paused server of an older release can do when it resumes after an upgrade. | [migration-of-old-buckets](decisions/migration-of-old-buckets.md) |
 | [rollback-detection](decisions/rollback-detection.md) | 2027-01-08 | A running server detects that the store went back by rewriting a witness object. |  |
 | [s3-client](decisions/s3-client.md) | 2027-01-08 | Why Wayline has its own S3 client, with its CPU time against the AWS SDK's. |  |
@@ -201,6 +203,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [cancelled-command-reported-as-success](bugs/cli/cancelled-command-reported-as-success.md) | 2027-01-10 | Such a command is reported with status 143. |  |
 | [cli-argument-silently-lost](bugs/cli/cli-argument-silently-lost.md) | 2027-01-09 | The CLI exited with 0 after it had dropped or altered an argument |  |
 | [cli-batch-closed-output-drops-rest](bugs/cli/cli-batch-closed-output-drops-rest.md) | 2027-01-09 | `enqueue-batch \| head` reported success after part of its input |  |
 | [cli-batch-resume-replays-refusal](bugs/cli/cli-batch-resume-replays-refusal.md) | 2027-01-09 | A split `enqueue-batch` could not be resumed after a refusal |  |
@@ -226,15 +229,22 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [cli-unkillable-command](bugs/cli/cli-unkillable-command.md) | 2027-01-09 | The CLI released the lease of a command that it could not kill |  |
 | [cli-work-wait-exits-early](bugs/cli/cli-work-wait-exits-early.md) | 2027-01-09 | `work --wait` lost its consumers one by one, and exited early |  |
 | [cli-work-wait-kills-job](bugs/cli/cli-work-wait-kills-job.md) | 2027-01-09 | `work --wait --concurrency` killed its commands in an outage |  |
+| [emptied-tmpdir-loses-result](bugs/cli/emptied-tmpdir-loses-result.md) | 2027-01-10 | The name of a command's private directory starts with a dot. |  |
 | [exit-waits-for-a-reused-process-id](bugs/cli/exit-waits-for-a-reused-process-id.md) | 2027-01-10 | `wayline dev` waited for a process that had reused a dead server's ID |  |
 | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) | 2027-01-10 | `work` killed the output filter of a step under `timeout` | [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) (what remains) |
+| [filter-with-closed-pipe-killed](bugs/cli/filter-with-closed-pipe-killed.md) | 2027-01-10 | A process that was seen reading a pipe, or names one in its arguments, is an output filter. |  |
+| [helper-with-input-pipe-holds-job](bugs/cli/helper-with-input-pipe-holds-job.md) | 2027-01-10 | Such a helper cannot be told from an output filter that is waiting. |  |
+| [helper-without-pipe-holds-job](bugs/cli/helper-without-pipe-holds-job.md) | 2027-01-10 | A subshell's arguments do not make it an output filter, and every thread is checked for a blocked open. |  |
 | [inspect-empty-name](bugs/cli/inspect-empty-name.md) | 2027-01-09 | `wayline inspect object ""` printed a stack trace |  |
+| [keyless-command-inherits-outer-key](bugs/cli/keyless-command-inherits-outer-key.md) | 2027-01-10 | The key's variables are removed from a command's environment first. |  |
 | [launcher-inherits-glob-options](bugs/cli/launcher-inherits-glob-options.md) | 2027-01-09 | The launcher failed with the caller's `noglob` or `failglob` |  |
 | [launcher-replaces-variables](bugs/cli/launcher-replaces-variables.md) | 2027-01-09 | The launcher replaced exported variables |  |
 | [message-file-array-name](bugs/cli/message-file-array-name.md) | 2027-01-09 | A message file accepted `"key": [""]` |  |
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
 | [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) | 2027-01-10 | A process that has a named pipe open only for reading is now an output filter. |  |
 | [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) (the rule on process groups) |
+| [signal-at-command-start-hangs](bugs/cli/signal-at-command-start-hangs.md) | 2027-01-10 | The guard's files are read without a channel, which fails on an interrupted thread. |  |
+| [tmpdir-ignored](bugs/cli/tmpdir-ignored.md) | 2027-01-10 | A command's checkpoints and the CLI's copies go under `TMPDIR`. |  |
 | [work-handed-to-another-thread](bugs/cli/work-handed-to-another-thread.md) | 2027-01-10 | A failed handler's work outlived its key after a hand-off |  |
 | [worker-starts-task-after-stop](bugs/cli/worker-starts-task-after-stop.md) | 2027-01-09 | `work` and the Java worker started a task after their stop |  |
 
@@ -242,7 +252,10 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [closed-roots-stay-in-heap](bugs/cluster/closed-roots-stay-in-heap.md) | 2027-01-10 | Closed roots stayed in the heap, uncounted |  |
 | [corrected-clock-shortens-delay](bugs/cluster/corrected-clock-shortens-delay.md) | 2027-01-09 | A slow clock that was corrected during a restart shortened delays | [store-date-header](decisions/store-date-header.md) |
+| [cut-off-server-raises-level](bugs/cluster/cut-off-server-raises-level.md) | 2027-01-10 | A cut-off server raises the feature level, and ends the older majority |  |
+| [doublings-multiply-request-records](bugs/cluster/doublings-multiply-request-records.md) | 2027-01-10 | Each doubling of the shard count doubled the request records |  |
 | [fast-clock-without-saved-time](bugs/cluster/fast-clock-without-saved-time.md) | 2027-01-09 | A fast wall clock ended delays in a bucket without a saved cluster time | [store-date-header](decisions/store-date-header.md) |
 | [one-fast-clock-ends-delays](bugs/cluster/one-fast-clock-ends-delays.md) | 2027-01-09 | One server with a fast clock advanced a running cluster's time |  |
 | [overload-starves-a-shard](bugs/cluster/overload-starves-a-shard.md) | 2027-01-10 | A general overload starved a shard for minutes |  |
@@ -259,6 +272,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [cancelled-follow-up-arrives-after-retention](bugs/groups/cancelled-follow-up-arrives-after-retention.md) | 2027-01-10 | A cancelled group no longer ends by time while it has a message in transit. |  |
 | [cancelled-group-ends-despite-hold](bugs/groups/cancelled-group-ends-despite-hold.md) | 2027-01-09 | A cancelled group's messages were delivered after 14 days |  |
 | [cancelled-stage-blocks-next-group](bugs/groups/cancelled-stage-blocks-next-group.md) | 2027-01-09 | A cancelled group kept the next group from finishing |  |
 | [conflict-releases-applied-hold](bugs/groups/conflict-releases-applied-hold.md) | 2027-01-09 | The retry of an applied completion was refused |  |
@@ -268,16 +282,24 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [group-default-priority](bugs/groups/group-default-priority.md) | 2027-01-09 | A repeated `CreateGroup` was refused for stating the default priority |  |
 | [group-retry-has-present-status](bugs/groups/group-retry-has-present-status.md) | 2027-01-09 | A retried group call returns the present status |  |
 | [groups-finish-after-rollback-or-upgrade](bugs/groups/groups-finish-after-rollback-or-upgrade.md) | 2027-01-10 | Three of the four remaining cases now fail the group; an old unique ID's group was never stored. |  |
+| [interrupted-purge-delays-groups](bugs/groups/interrupted-purge-delays-groups.md) | 2027-01-10 | A purge reserves only the groups whose failure can send follow-ups to the purged queue. |  |
+| [old-unique-id-in-another-group](bugs/groups/old-unique-id-in-another-group.md) | 2027-01-10 | A duplicate of an ID without a stored group is compared with its original, if the first partition still has that. The other ways in which a group finishes without its work have no evidence, except two. |  |
+| [purge-removes-failure-follow-up](bugs/groups/purge-removes-failure-follow-up.md) | 2027-01-10 | A partition reserves the groups that a purge has hit until that purge has reached every partition. |  |
 | [recreate-stale-status](bugs/groups/recreate-stale-status.md) | 2027-01-09 | A repeated `CreateGroup` returned an outdated status |  |
 | [recreated-group-finishes-early](bugs/groups/recreated-group-finishes-early.md) | 2027-01-09 | A group that was created again after a recovery finished early |  |
 | [recreated-group-with-only-duplicates](bugs/groups/recreated-group-with-only-duplicates.md) | 2027-01-10 | After a recovery, a duplicate unique ID now joins its group, so a group that was lost and created again waits for the originals in partition 0. | [groups-finish-after-rollback-or-upgrade](bugs/groups/groups-finish-after-rollback-or-upgrade.md) |
 | [refused-completion-keeps-hold](bugs/groups/refused-completion-keeps-hold.md) | 2027-01-09 | A refused completion kept a closed group from finishing |  |
+| [status-page-counts-removed-messages](bugs/groups/status-page-counts-removed-messages.md) | 2027-01-10 | A group's progress has only its done and skipped messages. |  |
 
 ### java
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
 | [dns-cache-fences-holders](bugs/java/dns-cache-fences-holders.md) | 2027-01-09 | The JVM's DNS cache fenced holders after the servers had moved |  |
+| [download-ignores-granted-state](bugs/java/download-ignores-granted-state.md) | 2027-01-10 | It falls back to the state that came with the task. |  |
+| [enqueue-window-overflows-stack](bugs/java/enqueue-window-overflows-stack.md) | 2027-01-10 | Waiting enqueues are sent in a loop, not by recursion. |  |
+| [enqueues-delay-renewals](bugs/java/enqueues-delay-renewals.md) | 2027-01-10 | Renewals overtake the requests that wait for the connection. |  |
+| [executor-subprocess-outlives-exception](bugs/java/executor-subprocess-outlives-exception.md) | 2027-01-10 | Open. The worker waits for the subprocess and holds the key, but does not kill it. |  |
 | [java-checkpoint-stale](bugs/java/java-checkpoint-stale.md) | 2027-01-09 | `Checkpoint.getState` returned the state of the grant after a newer write |  |
 | [java-completion-state-unverified](bugs/java/java-completion-state-unverified.md) | 2027-01-09 | A small checkpoint in a Java completion had no checksum |  |
 | [java-download-onto-read-only-file](bugs/java/java-download-onto-read-only-file.md) | 2027-01-09 | `downloadState` could not replace a read-only file |  |
@@ -298,6 +320,11 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [java-stop-abandons-dequeue](bugs/java/java-stop-abandons-dequeue.md) | 2027-01-09 | A graceful stop used attempts of tasks that no handler saw |  |
 | [java-surrogate-names-collide](bugs/java/java-surrogate-names-collide.md) | 2027-01-09 | The Java client mapped different names to one |  |
 | [java-worker-on-closed-client](bugs/java/java-worker-on-closed-client.md) | 2027-01-09 | A Java worker never stopped after its client was closed |  |
+| [request-ids-without-a-time](bugs/java/request-ids-without-a-time.md) | 2027-01-10 | The fallback for servers of 0.1.0 is deleted. |  |
+| [shared-pool-halts-worker](bugs/java/shared-pool-halts-worker.md) | 2027-01-10 | A thread with a pool's frame is a pool's, whatever its factory wraps around it. |  |
+| [shared-thread-factory-outlives-key](bugs/java/shared-thread-factory-outlives-key.md) | 2027-01-10 | Its threads are in another thread group, and no fix was found that waits only for the handler's. |  |
+| [thread-subprocess-survives-loss](bugs/java/thread-subprocess-survives-loss.md) | 2027-01-10 | A thread is found in `/proc` by its CPU time, and an ended executor's subprocesses are the handler's. |  |
+| [waits-for-sibling-service](bugs/java/waits-for-sibling-service.md) | 2027-01-10 | A process that the JVM's own parent may have started is awaited only for the kill delay. |  |
 
 ### keys
 
@@ -329,6 +356,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [frozen-candidates-block-reconnection](bugs/leases/frozen-candidates-block-reconnection.md) | 2027-01-10 | Handshakes with a frozen server blocked the reconnection |  |
 | [isolated-server-expires-held-leases](bugs/leases/isolated-server-expires-held-leases.md) | 2027-01-09 | A server without peer links expired the leases of healthy holders |  |
 | [live-holder-gets-no-grace](bugs/leases/live-holder-gets-no-grace.md) | 2027-01-09 | A live holder got no time to renew after three kinds of fault |  |
+| [move-reorders-waiters](bugs/leases/move-reorders-waiters.md) | 2027-01-10 | After a load by which keys leave or arrive, a shard collects the waiters' calls for 500 ms before it grants a key to one. |  |
 | [new-server-fences-holders](bugs/leases/new-server-fences-holders.md) | 2027-01-09 | A new server without contact ended the leases that its peers renewed |  |
 | [one-way-link-fences-holders](bugs/leases/one-way-link-fences-holders.md) | 2027-01-09 | A link that never worked in one direction had holders fenced |  |
 | [outage-in-partition-fences-holders](bugs/leases/outage-in-partition-fences-holders.md) | 2027-01-09 | A store outage during a partition fenced holders |  |
@@ -347,6 +375,28 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [cancel-pauses-worker](bugs/python/cancel-pauses-worker.md) | 2027-01-10 | A cancelled task does not count toward the pause after failures. |  |
+| [eventlet-has-no-poll](bugs/python/eventlet-has-no-poll.md) | 2027-01-10 | The check of an idle connection falls back to `select`. |  |
+| [failed-coroutines-resume](bugs/python/failed-coroutines-resume.md) | 2027-01-10 | The tasks of a loop that is not running are cancelled after a failure. |  |
+| [follow-ups-in-object-dropped](bugs/python/follow-ups-in-object-dropped.md) | 2027-01-10 | The check for nested follow-ups looks into objects of any class. |  |
+| [forks-inherit-sigterm-handler](bugs/python/forks-inherit-sigterm-handler.md) | 2027-01-10 | A handler's forks get the default action for SIGTERM. |  |
+| [frozen-worker-subprocess-runs-on](bugs/python/frozen-worker-subprocess-runs-on.md) | 2027-01-10 | The backup process stops a frozen worker's subprocesses. |  |
+| [gevent-locks-exclude-nothing](bugs/python/gevent-locks-exclude-nothing.md) | 2027-01-10 | Under gevent, the client uses gevent's lock. |  |
+| [gevent-pipe-blocks-hub](bugs/python/gevent-pipe-blocks-hub.md) | 2027-01-10 | The worker's end of the pipe to a handler's process yields to other greenlets. |  |
+| [gevent-pool-jobs-outlive-key](bugs/python/gevent-pool-jobs-outlive-key.md) | 2027-01-10 | Greenlets that a pool's `map` spawns, and jobs of gevent's thread pool, are the handler's work. |  |
+| [gevent-process-isolation](bugs/python/gevent-process-isolation.md) | 2027-01-10 | The pipe to a handler's process is set to blocking. |  |
+| [gevent-returned-greenlet](bugs/python/gevent-returned-greenlet.md) | 2027-01-10 | Greenlets and gevent's `AsyncResult` count as futures. |  |
+| [group-sigterm-kills-forks](bugs/python/group-sigterm-kills-forks.md) | 2027-01-10 | A handler's forks keep the worker's SIGTERM handler, and `terminate` ends them by a second signal. |  |
+| [idle-loops-exhaust-descriptors](bugs/python/idle-loops-exhaust-descriptors.md) | 2027-01-10 | A loop no longer keeps its thread's list of children open. |  |
+| [infinite-timeout-breaks-enqueue](bugs/python/infinite-timeout-breaks-enqueue.md) | 2027-01-10 | The wait for an enqueue's slot no longer subtracts infinities. |  |
+| [injector-fails-in-child](bugs/python/injector-fails-in-child.md) | 2027-01-10 | The worker's process calls an injector that raises in the child. |  |
+| [installed-application-threads-untracked](bugs/python/installed-application-threads-untracked.md) | 2027-01-10 | The handler's package under `python -m`, and the others of its distribution, count as the application. |  |
+| [pool-job-outlives-frozen-worker](bugs/python/pool-job-outlives-frozen-worker.md) | 2027-01-10 | Open. The backup process does not find a pool's worker or a spawned `Process`. |  |
+| [process-commits-other-tasks-file](bugs/python/process-commits-other-tasks-file.md) | 2027-01-10 | A handler's process is reused only after its task's completion. |  |
+| [process-differs-from-thread](bugs/python/process-differs-from-thread.md) | 2027-01-10 | Permanent errors, spans, views and `with task:` work in a child process. |  |
+| [process-mismatches-replies](bugs/python/process-mismatches-replies.md) | 2027-01-10 | A child exchanges each call on a thread of its own, and cancels one that is interrupted. |  |
+| [process-orphan-beside-retry](bugs/python/process-orphan-beside-retry.md) | 2027-01-10 | The session of a handler's process counts as its work. |  |
+| [process-start-uses-attempt](bugs/python/process-start-uses-attempt.md) | 2027-01-10 | A child imports the handler before the task's timer starts. |  |
 | [python-313-refuses-authority](bugs/python/python-313-refuses-authority.md) | 2027-01-09 | Python 3.13 refused a CA that the servers and the CLI accept |  |
 | [python-314-interrupt-leaks-lock](bugs/python/python-314-interrupt-leaks-lock.md) | 2027-01-09 | On Python 3.14, `task_timeout` or `grace_period` deadlocked a worker |  |
 | [python-aio-cancel-abandons-completion](bugs/python/python-aio-cancel-abandons-completion.md) | 2027-01-09 | A cancelled asyncio worker neither completed nor refunded a task |  |
@@ -392,18 +442,31 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [python-task-timeout-leaks-lock](bugs/python/python-task-timeout-leaks-lock.md) | 2027-01-09 | `task_timeout` left locks held |  |
 | [python-thread-limit-hangs-worker](bugs/python/python-thread-limit-hangs-worker.md) | 2027-01-09 | An idle Python worker hung after one thread could not start |  |
 | [python-unknown-staging-keeps-task](bugs/python/python-unknown-staging-keeps-task.md) | 2027-01-09 | A task stayed held after its checkpoint's staging had an unknown outcome |  |
+| [result-after-block-dropped-silently](bugs/python/result-after-block-dropped-silently.md) | 2027-01-10 | The worker logs an error for follow-ups or a state that it can no longer commit. The loss itself is still open. |  |
+| [stopping-worker-erases-history](bugs/python/stopping-worker-erases-history.md) | 2027-01-10 | A refund after a stop waits until the open polls have ended. |  |
+| [suspended-subprocess-continued](bugs/python/suspended-subprocess-continued.md) | 2027-01-10 | A subprocess gets SIGCONT only after a renewal, and SIGKILL at once without a valid lease. |  |
+| [task-block-drops-result](bugs/python/task-block-drops-result.md) | 2027-01-10 | In a handler that has created a result, a task's block leaves the completion to the worker. |  |
+| [terminate-misses-fork](bugs/python/terminate-misses-fork.md) | 2027-01-10 | `terminate` repeats its signal until the fork has ended. |  |
+| [tester-differs-from-worker](bugs/python/tester-differs-from-worker.md) | 2027-01-10 | The tester counts values and groups, and runs any handler that returns a coroutine. |  |
+| [tls-session-keeps-replaced-certificate](bugs/python/tls-session-keeps-replaced-certificate.md) | 2027-01-10 | A refusal ends the resumption of its TLS session. |  |
+| [tracking-keeps-objects](bugs/python/tracking-keeps-objects.md) | 2027-01-10 | Jobs are held by weak references. |  |
+| [worker-starves-queue](bugs/python/worker-starves-queue.md) | 2027-01-10 | After a refund, a queue keeps its slot for one poll, and its deliveries wait longer. |  |
 
 ### queues
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
 | [announcement-repeats-in-partition](bugs/queues/announcement-repeats-in-partition.md) | 2027-01-09 | Servers announced a queue's settings for as long as a partition lasted |  |
+| [backfill-refuses-one-date](bugs/queues/backfill-refuses-one-date.md) | 2027-01-10 | A schedule that matches every minute could not be backfilled |  |
+| [blocked-keys-stop-small-tenants](bugs/queues/blocked-keys-stop-small-tenants.md) | 2027-01-10 | Blocked keys limit only their own queue, and the first 512 KiB of them on a server limit nobody. |  |
 | [blocked-task-on-stale-key](bugs/queues/blocked-task-on-stale-key.md) | 2027-01-09 | A task stayed blocked after a lost link, although its key was free |  |
 | [blocked-tasks-ignore-priority](bugs/queues/blocked-tasks-ignore-priority.md) | 2027-01-09 | Tasks that waited for one key ignored their priorities |  |
 | [cancelled-poll-runs-once](bugs/queues/cancelled-poll-runs-once.md) | 2027-01-09 | A poll that was cancelled before its command was sent took messages |  |
 | [cancelled-poll-takes-message](bugs/queues/cancelled-poll-takes-message.md) | 2027-01-09 | A poll whose connection was closed took a later message |  |
+| [concurrent-backfills-exhaust-heap](bugs/queues/concurrent-backfills-exhaust-heap.md) | 2027-01-10 | Concurrent backfills ended servers |  |
 | [configure-resets-order](bugs/queues/configure-resets-order.md) | 2027-01-09 | `ConfigureQueue` dropped an omitted `ordered_by_key` or `max_in_flight` |  |
 | [conversion-skips-plain-messages](bugs/queues/conversion-skips-plain-messages.md) | 2027-01-09 | The conversion of an ordered queue's backlog skipped plain messages |  |
+| [cron-matches-extra-days](bugs/queues/cron-matches-extra-days.md) | 2027-01-10 | Two cron expressions match extra days |  |
 | [damaged-retry-blocks-converted-tasks](bugs/queues/damaged-retry-blocks-converted-tasks.md) | 2027-01-09 | A damaged message withheld an ordered queue's converted tasks |  |
 | [damaged-retry-blocks-others](bugs/queues/damaged-retry-blocks-others.md) | 2027-01-09 | One damaged message that was retried stopped intact ones |  |
 | [damaged-run-delays-ordered-keys](bugs/queues/damaged-run-delays-ordered-keys.md) | 2027-01-09 | A damaged run limited each intact ordered key to one task a second |  |
@@ -411,6 +474,8 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [dead-letter-omits-cause](bugs/queues/dead-letter-omits-cause.md) | 2027-01-10 | The libraries now store every cause before the stacks, and the server explains a last attempt that had no error. |  |
 | [delete-messages-hangs](bugs/queues/delete-messages-hangs.md) | 2027-01-09 | `DeleteMessages` never finished beside a message whose delay had ended |  |
 | [deleted-queue-listing-not-found](bugs/queues/deleted-queue-listing-not-found.md) | 2027-01-09 | `ListMessages` denied a deleted queue that `GetQueue` reported |  |
+| [dropped-limit-counts-later-deliveries](bugs/queues/dropped-limit-counts-later-deliveries.md) | 2027-01-10 | A delivery stores a hash of the limits under which it started. |  |
+| [dropped-limit-frees-running-tasks](bugs/queues/dropped-limit-frees-running-tasks.md) | 2027-01-10 | A delivery counts for the limits under which it started, until it ends. |  |
 | [due-messages-counted-as-delayed](bugs/queues/due-messages-counted-as-delayed.md) | 2027-01-09 | Ready messages were counted as delayed while they moved |  |
 | [empty-dequeue-after-cancel](bugs/queues/empty-dequeue-after-cancel.md) | 2027-01-09 | A dequeue was empty after a group's cancellation |  |
 | [empty-dequeue-after-completion](bugs/queues/empty-dequeue-after-completion.md) | 2027-01-09 | A dequeue right after a completion was empty | [withheld-messages-flag](decisions/withheld-messages-flag.md) |
@@ -426,25 +491,39 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [empty-dequeue-of-reserved-key](bugs/queues/empty-dequeue-of-reserved-key.md) | 2027-01-09 | A dequeue was empty while its task's key was reserved for another queue |  |
 | [empty-dequeue-under-limit](bugs/queues/empty-dequeue-under-limit.md) | 2027-01-09 | With `max_in_flight`, a short dequeue was empty while nothing was in flight |  |
 | [empty-redrive-selects-all](bugs/queues/empty-redrive-selects-all.md) | 2027-01-09 | A gRPC redrive with an empty selection redrove every dead letter |  |
+| [exception-after-root-closed](bugs/queues/exception-after-root-closed.md) | 2027-01-10 | Abandoning a late grant contains its own exceptions. |  |
+| [expiry-overwrites-last-error](bugs/queues/expiry-overwrites-last-error.md) | 2027-01-10 | A message keeps its newest nack's error, and a dead letter's listing puts the explanation of its last attempt before it. |  |
 | [follow-ups-never-arrive](bugs/queues/follow-ups-never-arrive.md) | 2027-01-09 | Follow-ups never arrived in a queue with `max_messages_per_item` of 1 |  |
 | [freed-task-overtakes-priority](bugs/queues/freed-task-overtakes-priority.md) | 2027-01-09 | Tasks of freed keys, and prefetched ones, overtook higher priorities |  |
+| [held-key-delays-free-task](bugs/queues/held-key-delays-free-task.md) | 2027-01-10 | The tasks of a held key delayed the task of a free key |  |
+| [held-keys-stop-queue](bugs/queues/held-keys-stop-queue.md) | 2027-01-10 | Held keys stopped a queue at a count that 0.5.0 served |  |
 | [idle-queue-shrinks-late](bugs/queues/idle-queue-shrinks-late.md) | 2027-01-09 | An idle queue kept partitions for two minutes |  |
 | [interrupted-delete-hides-queue](bugs/queues/interrupted-delete-hides-queue.md) | 2027-01-09 | An interrupted `DeleteQueue` hid a queue that was in use |  |
 | [key-checks-starve-priorities](bugs/queues/key-checks-starve-priorities.md) | 2027-01-09 | Tasks of held keys starved the lower priorities |  |
 | [key-head-overtakes-upgraded-task](bugs/queues/key-head-overtakes-upgraded-task.md) | 2027-01-09 | A high-priority task overtook its key's task from before the upgrade |  |
+| [key-listing-exceeds-pool-alone](bugs/queues/key-listing-exceeds-pool-alone.md) | 2027-01-10 | A listing of one key's tasks got OVERLOADED on an idle server |  |
 | [limit-changes-its-kind](bugs/queues/limit-changes-its-kind.md) | 2027-01-10 | A limit that became a concurrency limit missed the deliveries in flight |  |
+| [limit-report-breaks-old-catalog](bugs/queues/limit-report-breaks-old-catalog.md) | 2027-01-10 | Partitions report `earlier_in_flight_count` only from feature level 5. |  |
 | [listing-omits-moves-of-closed-partition](bugs/queues/listing-omits-moves-of-closed-partition.md) | 2027-01-09 | A listing omitted the messages that had left a closed partition |  |
+| [listing-rejects-own-page-token](bugs/queues/listing-rejects-own-page-token.md) | 2027-01-10 | ListMessages refused its own page token with 1,024 partitions |  |
 | [long-polls-fail-during-moves](bugs/queues/long-polls-fail-during-moves.md) | 2027-01-10 | The proof of emptiness needed a moment at which no partition had a move in progress, and a busy `packed` queue has none. |  |
+| [lost-next-reported-as-empty](bugs/queues/lost-next-reported-as-empty.md) | 2027-01-10 | A `next` that its own attempt may have sent before is marked as repeated, so a replay that omits a delivery is `OUTCOME_UNKNOWN`. |  |
+| [nack-errors-exhaust-heap](bugs/queues/nack-errors-exhaust-heap.md) | 2027-01-10 | Concurrent nacks with long errors ended every server |  |
 | [nacked-task-survives-purge](bugs/queues/nacked-task-survives-purge.md) | 2027-01-09 | A task whose nack had succeeded survived a later purge |  |
+| [new-tasks-overtake-limited-backlog](bugs/queues/new-tasks-overtake-limited-backlog.md) | 2027-01-10 | Under a shared limit, new `low` tasks starved a backlog of `high` ones |  |
 | [next-starves-partition](bugs/queues/next-starves-partition.md) | 2027-01-09 | A consumer that ignored the hint of `next` starved a partition |  |
+| [occurrences-overtake-through-retired-partition](bugs/queues/occurrences-overtake-through-retired-partition.md) | 2027-01-10 | The catalog sends all its follow-ups to partition 0. |  |
 | [oldest-age-after-nack](bugs/queues/oldest-age-after-nack.md) | 2027-01-09 | `oldest_age_ms` omitted a message that was retried after a newer one |  |
 | [omitted-delivery-uses-attempt](bugs/queues/omitted-delivery-uses-attempt.md) | 2027-01-09 | A successful dequeue used the attempt of a task that it omitted |  |
+| [order-turned-on-beside-enqueue](bugs/queues/order-turned-on-beside-enqueue.md) | 2027-01-10 | The count before the setting now closes each empty partition, and the catalog applies the setting only at the version that was counted. |  |
 | [ordered-backlog-keeps-old-order](bugs/queues/ordered-backlog-keeps-old-order.md) | 2027-01-09 | An ordered queue with a backlog kept the faults of 0.3.0 |  |
 | [ordered-bulk-enqueue](bugs/queues/ordered-bulk-enqueue.md) | 2027-01-09 | Bulk enqueues to an ordered queue crashed its server, or stalled it |  |
 | [ordered-enqueue-before-flush](bugs/queues/ordered-enqueue-before-flush.md) | 2027-01-09 | Bulk enqueues to an ordered queue exceeded the memory budget |  |
 | [ordered-follow-ups-delay-other-queues](bugs/queues/ordered-follow-ups-delay-other-queues.md) | 2027-01-09 | Follow-ups to an ordered queue delayed those to other queues |  |
 | [ordered-follow-ups-reordered](bugs/queues/ordered-follow-ups-reordered.md) | 2027-01-09 | An ordered queue reordered one completion's follow-ups |  |
 | [ordered-queue-stalls](bugs/queues/ordered-queue-stalls.md) | 2027-01-09 | An ordered queue stalled, miscounted delayed tasks and dropped priorities |  |
+| [outbox-without-back-pressure](bugs/queues/outbox-without-back-pressure.md) | 2027-01-10 | Nothing slowed a queue whose follow-ups could not be relayed |  |
+| [paused-queue-exhausts-heap](bugs/queues/paused-queue-exhausts-heap.md) | 2027-01-10 | Enqueues into a paused queue exhausted the heap |  |
 | [priority-of-periodic-consumer](bugs/queues/priority-of-periodic-consumer.md) | 2027-01-09 | A consumer that paused between dequeues missed the high priority |  |
 | [probe-of-stale-key](bugs/queues/probe-of-stale-key.md) | 2027-01-09 | A stale copy of a key hid a completion from its partition |  |
 | [probes-postpone-follow-up](bugs/queues/probes-postpone-follow-up.md) | 2027-01-09 | Repeated probes withheld a crashed server's follow-up |  |
@@ -454,20 +533,29 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [refused-dequeue-ignores-timeout](bugs/queues/refused-dequeue-ignores-timeout.md) | 2027-01-09 | A refused dequeue ran 5 minutes past its timeout |  |
 | [refused-task-spends-credits](bugs/queues/refused-task-spends-credits.md) | 2027-01-09 | Tasks of held keys spent their priority's credits |  |
 | [released-task-survives-purge](bugs/queues/released-task-survives-purge.md) | 2027-01-09 | A task whose lease had been released survived a later purge |  |
+| [reload-forgets-unsent-delivery](bugs/queues/reload-forgets-unsent-delivery.md) | 2027-01-10 | A process that loads its own version of a root again keeps its knowledge of unsent deliveries. |  |
+| [repeated-backfill-creates-queue](bugs/queues/repeated-backfill-creates-queue.md) | 2027-01-10 | The repeat of a refused backfill created a queue |  |
+| [repeated-keys-make-root-unloadable](bugs/queues/repeated-keys-make-root-unloadable.md) | 2027-01-10 | A backlog with several tasks for each key stored a root that no server could load |  |
 | [replay-omits-unreadable-delivery](bugs/queues/replay-omits-unreadable-delivery.md) | 2027-01-09 | A retried dequeue omitted a delivery that it could not read |  |
 | [reservations-withhold-ready-messages](bugs/queues/reservations-withhold-ready-messages.md) | 2027-01-09 | Overlapping reservations withheld ready messages |  |
 | [reserved-key-loses-priority](bugs/queues/reserved-key-loses-priority.md) | 2027-01-09 | Lower priorities overtook a task whose key was only reserved |  |
 | [returned-task-priority-inversion](bugs/queues/returned-task-priority-inversion.md) | 2027-01-09 | A returned `low` task kept its key from a `high` one |  |
+| [schedule-put-drops-due-occurrences](bugs/queues/schedule-put-drops-due-occurrences.md) | 2027-01-10 | A new cron expression drops the occurrences that were due |  |
+| [schedule-without-key-refused](bugs/queues/schedule-without-key-refused.md) | 2027-01-10 | The server refuses a schedule without a key |  |
+| [search-misses-arriving-move](bugs/queues/search-misses-arriving-move.md) | 2027-01-10 | A partition counts a move as received only once its messages are in a subqueue. |  |
 | [unavailable-keys-use-quota](bugs/queues/unavailable-keys-use-quota.md) | 2027-01-09 | Tasks with unavailable keys stopped a queue with `max_in_flight` |  |
 | [unconfirmed-empty-dequeue](bugs/queues/unconfirmed-empty-dequeue.md) | 2027-01-09 | A dequeue was answered as empty while messages were ready |  |
 | [undelivered-attempt-of-next](bugs/queues/undelivered-attempt-of-next.md) | 2027-01-09 | The `next` of a refused completion used an attempt, or hid a task |  |
 | [unsequenced-tasks-count-as-ready](bugs/queues/unsequenced-tasks-count-as-ready.md) | 2027-01-09 | A busy ordered queue counted delayed and blocked tasks as ready | [unsequenced-task-counts](decisions/unsequenced-task-counts.md) |
 | [wide-completion-refused](bugs/queues/wide-completion-refused.md) | 2027-01-09 | A full server refused completions with follow-ups to many queues |  |
+| [wide-relays-load-unbounded-partitions](bugs/queues/wide-relays-load-unbounded-partitions.md) | 2027-01-10 | Follow-ups to many new queues ended the servers that received them |  |
 
 ### recovery
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [backup-before-key-scan](bugs/recovery/backup-before-key-scan.md) | 2027-01-10 | A backup trusted one listing for the keys of old releases |  |
+| [backup-clears-alarm](bugs/recovery/backup-clears-alarm.md) | 2027-01-10 | A backup and its restore cleared a rollback alarm |  |
 | [backup-fails-after-replacement](bugs/recovery/backup-fails-after-replacement.md) | 2027-01-09 | A damaged value failed every backup after it had been replaced |  |
 | [backup-fails-on-correctable-byte](bugs/recovery/backup-fails-on-correctable-byte.md) | 2027-01-09 | A backup failed on a damaged byte that servers correct |  |
 | [backup-fails-on-damaged-value](bugs/recovery/backup-fails-on-damaged-value.md) | 2027-01-09 | One damaged inline value failed every backup |  |
@@ -480,16 +568,24 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [data-endpoint-rollback-undetected](bugs/recovery/data-endpoint-rollback-undetected.md) | 2027-01-09 | A lone server missed the rollback of an endpoint that took only data objects |  |
 | [empty-endpoint-recovery-unusable](bugs/recovery/empty-endpoint-recovery-unusable.md) | 2027-01-09 | `recover` put roots in service that could never load |  |
 | [fast-clock-after-restore](bugs/recovery/fast-clock-after-restore.md) | 2027-01-09 | A fast wall clock at the first start of a restored bucket ends delays (open) | [store-date-header](decisions/store-date-header.md) |
+| [generation-from-the-date](bugs/recovery/generation-from-the-date.md) | 2027-01-10 | Separate restores and recoveries took lower generations |  |
 | [hedge-drops-witness-tag](bugs/recovery/hedge-drops-witness-tag.md) | 2027-01-09 | A hedge's rejection dropped the witness's tag |  |
 | [index-reset-on-one-endpoint](bugs/recovery/index-reset-on-one-endpoint.md) | 2027-01-10 | `recover` now resets the key index on any number of endpoints. |  |
 | [init-hides-roots](bugs/recovery/init-hides-roots.md) | 2027-01-09 | `init` gave a prefix with roots another layout | [init-with-too-many-shards](bugs/recovery/init-with-too-many-shards.md) |
 | [init-with-too-many-shards](bugs/recovery/init-with-too-many-shards.md) | 2027-01-10 | A shard stores its bucket's shard count, and `init` refuses another. |  |
 | [lagging-reads-suppress-alarm](bugs/recovery/lagging-reads-suppress-alarm.md) | 2027-01-09 | With lagging reads, a proved rollback raised no alarm |  |
+| [log-acknowledges-behind-hole](bugs/recovery/log-acknowledges-behind-hole.md) | 2027-01-10 | A commit log lost writes that were acknowledged after a short rollback |  |
+| [lost-catalog-stores-queue-without-partitions](bugs/recovery/lost-catalog-stores-queue-without-partitions.md) | 2027-01-10 | A queue without partitions ended every server that it reached |  |
 | [lost-endpoint-refuses-healthy-keys](bugs/recovery/lost-endpoint-refuses-healthy-keys.md) | 2027-01-09 | The loss of the first store endpoint made idle servers refuse every key |  |
+| [lost-format-lowers-generation](bugs/recovery/lost-format-lowers-generation.md) | 2027-01-10 | A recovery after the loss of the format lowered the generation |  |
+| [lost-limit-stops-queue](bugs/recovery/lost-limit-stops-queue.md) | 2027-01-10 | A queue whose limit was lost delivered nothing, without a sign |  |
 | [lost-object-prevents-layout-change](bugs/recovery/lost-object-prevents-layout-change.md) | 2027-01-09 | A backup did not report lost objects, and could not be restored in another layout |  |
+| [manifest-discards-rollback-evidence](bugs/recovery/manifest-discards-rollback-evidence.md) | 2027-01-10 | The Kubernetes manifest discards the evidence of a rollback |  |
 | [minio-replaces-store](bugs/recovery/minio-replaces-store.md) | 2027-01-09 | An empty MinIO in place of another store went unnoticed |  |
 | [mutual-fence-ignores-alarm](bugs/recovery/mutual-fence-ignores-alarm.md) | 2027-01-09 | Two servers that had each proved a rollback kept serving |  |
 | [new-server-serves-rollback](bugs/recovery/new-server-serves-rollback.md) | 2027-01-09 | A server that started after a rollback granted held keys |  |
+| [outdated-partition-count-duplicates-enqueue](bugs/recovery/outdated-partition-count-duplicates-enqueue.md) | 2027-01-10 | In a restored or recovered bucket, a request that names shards beyond the bucket's index limit raises that limit, so all its attempts start at one partition. |  |
+| [paused-recover-overwrites-shard](bugs/recovery/paused-recover-overwrites-shard.md) | 2027-01-10 | A paused recovery overwrote acknowledged writes |  |
 | [receipt-of-other-layout](bugs/recovery/receipt-of-other-layout.md) | 2027-01-09 | A receipt from before a change of the layout went to the wrong root |  |
 | [receipt-of-other-restore](bugs/recovery/receipt-of-other-restore.md) | 2027-01-09 | A receipt from the restore of one backup was valid in the restore of another |  |
 | [receipt-without-generation](bugs/recovery/receipt-without-generation.md) | 2027-01-09 | A receipt without a generation was accepted after a recovery |  |
@@ -499,24 +595,31 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [recover-misses-running-server](bugs/recovery/recover-misses-running-server.md) | 2027-01-09 | `recover` missed a server that had just started |  |
 | [recover-skips-format-1-fence](bugs/recovery/recover-skips-format-1-fence.md) | 2027-01-09 | `recover` upgraded a bucket of 0.1.0 without its checks |  |
 | [recover-strands-partitions](bugs/recovery/recover-strands-partitions.md) | 2027-01-09 | After a recovery, intact partitions were stranded, and a change of layout dropped them |  |
+| [recovered-group-waits-for-lost-follow-up](bugs/recovery/recovered-group-waits-for-lost-follow-up.md) | 2027-01-10 | A group that had lost a follow-up neither finished nor failed |  |
 | [recovered-partitions-keep-old-entry](bugs/recovery/recovered-partitions-keep-old-entry.md) | 2027-01-09 | After a recovery, partitions kept the settings that the catalog had replaced |  |
 | [repeated-mark-delays-alarm](bugs/recovery/repeated-mark-delays-alarm.md) | 2027-01-09 | A repeated write of the rollback mark delayed the alarm |  |
+| [restore-drops-recovery-generation](bugs/recovery/restore-drops-recovery-generation.md) | 2027-01-10 | A restore forgot that the bucket had been recovered |  |
 | [restore-drops-request-horizon](bugs/recovery/restore-drops-request-horizon.md) | 2027-01-09 | A change of layout let a retry be applied again |  |
 | [restore-keeps-existing-roots](bugs/recovery/restore-keeps-existing-roots.md) | 2027-01-09 | A restore kept the roots that its destination already had |  |
+| [restore-loses-task-progress](bugs/recovery/restore-loses-task-progress.md) | 2027-01-10 | A change of layout made interrupted tasks start again |  |
 | [restore-merges-stray-partition](bugs/recovery/restore-merges-stray-partition.md) | 2027-01-09 | A second change of layout hid a queue's messages |  |
 | [restore-partly-consumed-batch](bugs/recovery/restore-partly-consumed-batch.md) | 2027-01-09 | A change of layout corrupted a partly consumed batch |  |
 | [restore-restarts-lease-ttl](bugs/recovery/restore-restarts-lease-ttl.md) | 2027-01-09 | A restore gave a dead holder's lease its whole TTL again |  |
 | [restore-strands-follow-ups](bugs/recovery/restore-strands-follow-ups.md) | 2027-01-09 | A change of layout stranded the follow-ups for a deleted queue |  |
+| [restore-to-fewer-shards-blocks-group](bugs/recovery/restore-to-fewer-shards-blocks-group.md) | 2027-01-10 | A restore to fewer shards blocked a group for ever |  |
 | [restored-lease-waits-for-first-use](bugs/recovery/restored-lease-waits-for-first-use.md) | 2027-01-09 | A restored lease did not age until its key was used |  |
 | [restores-of-old-backups-repeat-tokens](bugs/recovery/restores-of-old-backups-repeat-tokens.md) | 2027-01-09 | Restores of two backups from release 0.3.0 repeated fencing tokens |  |
 | [restores-of-two-backups-repeat-tokens](bugs/recovery/restores-of-two-backups-repeat-tokens.md) | 2027-01-09 | Restores of two backups of one bucket repeated fencing tokens |  |
+| [resumed-backup-on-other-endpoints](bugs/recovery/resumed-backup-on-other-endpoints.md) | 2027-01-10 | A backup that was resumed on other endpoints lacked objects |  |
 | [rollback-checks-delay-peer-admission](bugs/recovery/rollback-checks-delay-peer-admission.md) | 2027-01-09 | Rollback checks kept a restarted server out of the cluster |  |
 | [rollback-proof-lost-in-crash](bugs/recovery/rollback-proof-lost-in-crash.md) | 2027-01-09 | A held key was granted again after the server that proved a rollback crashed |  |
 | [rollback-without-outage-served](bugs/recovery/rollback-without-outage-served.md) | 2027-01-09 | A busy server served a store that went back without an outage |  |
 | [second-recovery-repeats-tokens](bugs/recovery/second-recovery-repeats-tokens.md) | 2027-01-09 | Recoveries of two copies of one bucket repeated fencing tokens |  |
 | [second-restore-repeats-tokens](bugs/recovery/second-restore-repeats-tokens.md) | 2027-01-09 | A second restore of one backup repeated fencing tokens |  |
+| [slow-clock-lowers-generation](bugs/recovery/slow-clock-lowers-generation.md) | 2027-01-10 | A slow clock lowers a restore's generation |  |
 | [stale-manifest-hides-backup](bugs/recovery/stale-manifest-hides-backup.md) | 2027-01-10 | `restore` no longer believes one read of a missing or unfinished manifest. |  |
 | [stale-witness-stalls-server](bugs/recovery/stale-witness-stalls-server.md) | 2027-01-09 | A lost tag of the witness stalls a server's commits |  |
+| [superseded-recover-fences-servers](bugs/recovery/superseded-recover-fences-servers.md) | 2027-01-10 | A superseded `recover` fences the new servers |  |
 | [throttled-witness-prefix](bugs/recovery/throttled-witness-prefix.md) | 2027-01-09 | Throttling of the witnesses' prefix stalls calls on every prefix |  |
 | [undetected-rollback](bugs/recovery/undetected-rollback.md) | 2027-01-09 | Rollbacks that no witness shows | [local-rollback-evidence](decisions/local-rollback-evidence.md); [time-floor](decisions/time-floor.md) |
 | [unreadable-object-blocks-recover](bugs/recovery/unreadable-object-blocks-recover.md) | 2027-01-09 | One unreadable object blocked `recover` |  |
@@ -528,6 +631,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [calls-reserve-no-reply-or-fan-out](bugs/requests/calls-reserve-no-reply-or-fan-out.md) | 2027-01-10 | Small calls with large replies or a wide fan-out ended servers |  |
 | [denial-through-a-proxy](bugs/requests/denial-through-a-proxy.md) | 2027-01-10 | A write's `PERMISSION_DENIED` through a proxy is an unknown outcome that keeps its code, and an option covers proxies that cannot be detected. |  |
 | [purge-retry-across-upgrade](bugs/requests/purge-retry-across-upgrade.md) | 2027-01-09 | The retry of a purge across the upgrade from 0.1.0 deleted later messages |  |
 | [refusal-then-applied](bugs/requests/refusal-then-applied.md) | 2027-01-09 | A copy of a refused request was applied |  |
@@ -536,11 +640,15 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [replayed-receipt-across-upgrade](bugs/requests/replayed-receipt-across-upgrade.md) | 2027-01-09 | A retry across an upgrade returned another receipt |  |
 | [request-records-refuse-new-work](bugs/requests/request-records-refuse-new-work.md) | 2027-01-09 | Request records alone refused nearly all new work |  |
 | [requests-of-old-releases](bugs/requests/requests-of-old-releases.md) | 2027-01-09 | Two wrong answers that earlier releases cause |  |
+| [retry-of-0-1-0-applied-twice](bugs/requests/retry-of-0-1-0-applied-twice.md) | 2027-01-10 | Named partitions, purges and redrives look for their records of format 1 again. |  |
 | [retrying-proxy-hides-applied-call](bugs/requests/retrying-proxy-hides-applied-call.md) | 2027-01-09 | Behind a proxy that retries, an applied call is reported as not applied |  |
 | [reused-id-of-format-1](bugs/requests/reused-id-of-format-1.md) | 2027-01-10 | Enqueues, dequeues and refused writes now conflict with another request's record of 0.1.0; three other cases have no fix. |  |
 | [reused-id-other-partition](bugs/requests/reused-id-other-partition.md) | 2027-01-09 | One generated request ID added two messages | [request-id-scope](decisions/request-id-scope.md) |
 | [second-commit-orphans-call](bugs/requests/second-commit-orphans-call.md) | 2027-01-09 | A handover between a release's two commits left it unanswered |  |
 | [slow-upload-outcome](bugs/requests/slow-upload-outcome.md) | 2027-01-09 | An upload that outlasted the request records got a wrong outcome |  |
+| [trace-context-exceeds-request-limit](bugs/requests/trace-context-exceeds-request-limit.md) | 2027-01-10 | A batch gets no context if that would exceed a limit of its request. |  |
+| [traced-repeat-reports-not-applied](bugs/requests/traced-repeat-reports-not-applied.md) | 2027-01-10 | A client keeps the trace context of an unknown enqueue for its repeat. |  |
+| [undetectable-proxy](bugs/requests/undetectable-proxy.md) | 2027-01-10 | No protocol can tell such a proxy's repeat from a direct refusal, so `assume_proxy` stays the operator's choice. |  |
 | [unrecorded-hint](bugs/requests/unrecorded-hint.md) | 2027-01-09 | A hint from a full partition's window was no result |  |
 
 ### state
@@ -549,6 +657,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 |---|---|---|---|
 | [late-create-after-delete](bugs/state/late-create-after-delete.md) | 2027-01-09 | A late create matches again after a delete |  |
 | [orphans-under-long-lease](bugs/state/orphans-under-long-lease.md) | 2027-01-09 | Orphaned chunks stayed while their lease lasted |  |
+| [progress-of-another-task](bugs/state/progress-of-another-task.md) | 2027-01-10 | The libraries check the lease after they have read the progress. |  |
 | [slow-read-never-finishes](bugs/state/slow-read-never-finishes.md) | 2027-01-09 | A slow download never finished while its state was being replaced |  |
 | [staged-values-exhaust-heap](bugs/state/staged-values-exhaust-heap.md) | 2027-01-09 | Staged values exhausted the heap |  |
 
@@ -556,6 +665,8 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [calls-starve-streams](bugs/store/calls-starve-streams.md) | 2027-01-10 | Checkpoints of one chunk starved every larger one |  |
+| [concurrent-transfers-never-finish](bugs/store/concurrent-transfers-never-finish.md) | 2027-01-10 | Concurrent transfers never finished on a slow link to the store |  |
 | [damaged-block-fails-intact-keys](bugs/store/damaged-block-fails-intact-keys.md) | 2027-01-09 | One damaged block failed every key of its segment |  |
 | [damaged-record-part-blocks-root](bugs/store/damaged-record-part-blocks-root.md) | 2027-01-09 | One damaged bit in request records made a root unusable |  |
 | [damaged-root-blocks-shard](bugs/store/damaged-root-blocks-shard.md) | 2027-01-09 | One damaged bit made a key or a whole shard unusable |  |
@@ -564,11 +675,13 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [minio-drives-behind-proxy](bugs/store/minio-drives-behind-proxy.md) | 2027-01-09 | MinIO with several drives passed the probe behind a proxy |  |
 | [minio-drives-behind-repeating-proxy](bugs/store/minio-drives-behind-repeating-proxy.md) | 2027-01-09 | MinIO with several drives passed the probe behind a proxy that repeats writes |  |
 | [minio-drives-pass-probe](bugs/store/minio-drives-pass-probe.md) | 2027-01-09 | MinIO with several drives passed the probe |  |
+| [minio-loses-writes-in-power-loss](bugs/store/minio-loses-writes-in-power-loss.md) | 2027-01-10 | `init` accepted MinIO, which loses acknowledged writes in a power loss |  |
 | [probe-skips-endpoint](bugs/store/probe-skips-endpoint.md) | 2027-01-09 | The store probe passed without reaching every endpoint |  |
 | [probe-takes-throttling-as-verdict](bugs/store/probe-takes-throttling-as-verdict.md) | 2027-01-09 | The store probe took a proxy's 429 as a verdict |  |
 | [requests-after-an-outage](bugs/store/requests-after-an-outage.md) | 2027-01-10 | Needless store requests after an outage |  |
 | [s3-and-grpc-mismatches](bugs/store/s3-and-grpc-mismatches.md) | 2027-01-10 | Mismatches with the documents of Amazon S3 and gRPC |  |
 | [seaweedfs-stores-damaged-upload](bugs/store/seaweedfs-stores-damaged-upload.md) | 2027-01-09 | SeaweedFS stored damaged uploads, and does not sync |  |
+| [transfer-window-restricts-idle-link](bugs/store/transfer-window-restricts-idle-link.md) | 2027-01-10 | The transfer window restricted a link that was not full |  |
 | [truncated-object-not-reported](bugs/store/truncated-object-not-reported.md) | 2027-01-09 | A truncated object was never reported as damaged |  |
 | [unavailable-source-stops-evacuation](bugs/store/unavailable-source-stops-evacuation.md) | 2027-01-09 | Unavailable objects stopped the evacuation of all others |  |
 
@@ -576,13 +689,17 @@ with that date's class names, and is not updated; [the documentation](../README.
 
 | Entry | Date | Summary | Superseded by |
 |---|---|---|---|
+| [audit-drains-during-a-restore](bugs/testing/audit-drains-during-a-restore.md) | 2027-01-10 | The load's drain started while the servers were stopped for a restore, and gave up. It now starts when the faults have ended. |  |
 | [checker-keeps-level-across-rollback](bugs/testing/checker-keeps-level-across-rollback.md) | 2027-01-09 | The simulation's checker kept feature levels across a rollback |  |
 | [expiry-test-counts-outages](bugs/testing/expiry-test-counts-outages.md) | 2027-01-09 | `ExpiryAcrossOwnersTest` counted outages against a lease's deadline |  |
+| [fault-on-a-starting-server-ends-bench](bugs/testing/fault-on-a-starting-server-ends-bench.md) | 2027-01-10 | The start of a server no longer fails if another thread has stopped it on purpose. |  |
 | [model-tests-assert-speed](bugs/testing/model-tests-assert-speed.md) | 2027-01-09 | Two tests without faults depended on the timing of their seeds |  |
 | [omitted-delivery-test-depends-on-seed](bugs/testing/omitted-delivery-test-depends-on-seed.md) | 2027-01-09 | `OmittedDeliveryTest` reached its situation only with some random sequences |  |
 | [port-check-passes-for-a-server](bugs/testing/port-check-passes-for-a-server.md) | 2027-01-09 | A test took its own port check for a started server |  |
+| [prove-hides-limited-generator](bugs/testing/prove-hides-limited-generator.md) | 2027-01-10 | The verdict says when the load was not sent on schedule. |  |
 | [simulator-drops-synced-record](bugs/testing/simulator-drops-synced-record.md) | 2027-01-09 | The durable simulator dropped a damaged record that it had synced |  |
 | [simulators-exhaust-test-memory](bugs/testing/simulators-exhaust-test-memory.md) | 2027-01-09 | The test suite could exhaust the machine's memory |  |
+| [tests-assert-a-speed](bugs/testing/tests-assert-a-speed.md) | 2027-01-10 | Two tests on real processes fail without CPU time |  |
 | [tests-loosened-by-fixes](bugs/testing/tests-loosened-by-fixes.md) | 2027-01-09 | Four tests had become less strict |  |
 | [tests-share-cluster-field](bugs/testing/tests-share-cluster-field.md) | 2027-01-09 | A test of the CLI lost both of its servers |  |
 | [trace-fails-on-fenced-witness](bugs/testing/trace-fails-on-fenced-witness.md) | 2027-01-09 | A traced simulation failed at a fenced witness |  |
@@ -599,6 +716,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [deep-pipeline-unanswered](bugs/transport/deep-pipeline-unanswered.md) | 2027-01-09 | More than 128 pipelined HTTP requests got no response |  |
 | [expired-certificate-resumes](bugs/transport/expired-certificate-resumes.md) | 2027-01-09 | An expired client certificate opened new connections |  |
 | [failed-reload-never-retried](bugs/transport/failed-reload-never-retried.md) | 2027-01-09 | One failed read of a changed token file kept the old tokens |  |
+| [full-response-pool-closes-reader](bugs/transport/full-response-pool-closes-reader.md) | 2027-01-10 | A full response pool closed the stream of a client that was reading |  |
 | [gzip-upload-crash](bugs/transport/gzip-upload-crash.md) | 2027-01-09 | One compressed upload could exhaust the heap |  |
 | [haproxy-drain-expires-leases](bugs/transport/haproxy-drain-expires-leases.md) | 2027-01-09 | Behind HAProxy, a graceful stop of the last servers expired leases |  |
 | [health-check-takes-request-memory](bugs/transport/health-check-takes-request-memory.md) | 2027-01-09 | Health checks without credentials made a server refuse renewals |  |
@@ -608,8 +726,14 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [last-server-fails-open-upload](bugs/transport/last-server-fails-open-upload.md) | 2027-01-09 | An open upload failed when every server shut down |  |
 | [long-headers-close-waiting-calls](bugs/transport/long-headers-close-waiting-calls.md) | 2027-01-09 | The input budget closed admitted calls without a response |  |
 | [old-release-ignores-grpc-fields](bugs/transport/old-release-ignores-grpc-fields.md) | 2027-01-09 | Release 0.2.0 ignores newer gRPC fields |  |
+| [openapi-requires-filters](bugs/transport/openapi-requires-filters.md) | 2027-01-10 | The OpenAPI description requires two optional filters |  |
 | [oversized-grpc-headers-close-connection](bugs/transport/oversized-grpc-headers-close-connection.md) | 2027-01-09 | gRPC headers above 160 KiB closed the connection |  |
 | [page-token-names-foreign-queue](bugs/transport/page-token-names-foreign-queue.md) | 2027-01-09 | A page token revealed a foreign queue's name |  |
 | [peer-frames-unauthenticated](bugs/transport/peer-frames-unauthenticated.md) | 2027-01-09 | Peer frames without TLS were unauthenticated |  |
+| [redrive-all-false](bugs/transport/redrive-all-false.md) | 2027-01-10 | `{"all": false}` redrives every dead letter |  |
 | [removed-token-on-open-stream](bugs/transport/removed-token-on-open-stream.md) | 2027-01-09 | A removed bearer token kept working on an open stream |  |
+| [replies-show-foreign-names](bugs/transport/replies-show-foreign-names.md) | 2027-01-10 | Replies show the names of foreign groups and limits |  |
+| [resumed-session-outlives-issuer](bugs/transport/resumed-session-outlives-issuer.md) | 2027-01-10 | A connection whose chain has an expired certificate is verified again, as in a full handshake. |  |
+| [scoped-queue-listing-misses-deadline](bugs/transport/scoped-queue-listing-misses-deadline.md) | 2027-01-10 | `ListQueues` with a restricted token outlasts its timeout |  |
+| [stored-names-escape-prefixes](bugs/transport/stored-names-escape-prefixes.md) | 2027-01-10 | A token acts outside its prefixes through a stored schedule or group |  |
 | [zero-becomes-default](bugs/transport/zero-becomes-default.md) | 2027-01-10 | Fields whose zero cannot be honoured now have presence, and the gateway refuses a stated zero. |  |
