@@ -160,6 +160,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [bounded-memory](measurements/bounded-memory.md) | 2027-01-08 | Real servers with 1 GiB heaps under large buckets, and the memory estimates against heap histograms. |  |
 | [changed-tests-review](measurements/changed-tests-review.md) | 2027-01-10 | A model that wrote none of the changes compared each changed test with its earlier form. Four were weaker; all are restored or replaced, and none was seen to hide a wrong answer. |  |
 | [client-call-cost](measurements/client-call-cost.md) | 2027-01-08 | The CPU time of one client call against its roofline, and the attempts that gained nothing. |  |
+| [cost-of-the-fixes-of-0.6.0](measurements/cost-of-the-fixes-of-0.6.0.md) | 2027-01-10 | No measurable CPU time. In `objects`, the wait p99 was 10 and 13% higher in the two undisturbed pairs. |  |
 | [cycle-cpu](measurements/cycle-cpu.md) | 2027-01-08 | The changes that reduced a cycle's CPU time, with each one's effect, and those that were dropped. |  |
 | [delayed-backlog-reads](measurements/delayed-backlog-reads.md) | 2027-01-10 | `DelayedBacklogTest` met its bound only by its seed. The bound is now an expected failure over seven seeds, and a looser one guards against a read for each message. |  |
 | [earlier-releases](measurements/earlier-releases.md) | 2027-01-10 | The performance page as it was before release 0.5.0 was measured: releases 0.1.0 to 0.4.0, and early builds of 0.5.0. It has the only figures for memory, the interfaces and operating runs. |  |
