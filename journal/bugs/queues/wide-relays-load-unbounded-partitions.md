@@ -15,3 +15,5 @@ The second version counted the consumers' partitions too, which cannot be evicte
 **Cost.** While relays have loaded that many partitions, follow-ups wait longer in their outbox. Each relay looks up its queues once more.
 
 **Test.** `WideRelayTest` has one test that fails without the bound, and one that fails with the second version.
+
+**Not settled.** In the last run of the script, on the release candidate and a busy machine, one of three servers ran out of memory in `packed`. It passed in `objects`. The known issues list it.
