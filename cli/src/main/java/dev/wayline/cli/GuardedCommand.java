@@ -111,7 +111,8 @@ final class GuardedCommand implements AutoCloseable {
     permitFile = Files.createFile(directory.resolve("permit")).toFile();
     statusFile = directory.resolve("status").toFile();
     deadlineChain = new DeadlineChain(directory.toFile());
-    cgroup = Cgroup.selectChild(directory.toFile().getName());
+    // Only the directory is hidden.
+    cgroup = Cgroup.selectChild(directory.toFile().getName().substring(1));
     watchdog = startWatchdog(resumeTimeout);
     deadlines = new PrintStream(watchdog.getOutputStream(), /* autoFlush= */ true, UTF_8);
   }
