@@ -1,6 +1,7 @@
 package dev.wayline.examples;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,6 +24,7 @@ import dev.wayline.client.WaylineClient;
 import dev.wayline.client.WorkQueue;
 import dev.wayline.client.Worker;
 import dev.wayline.cluster.LocalCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +32,9 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link HandlerTester} gives a handler what a cluster gives it. */
 final class HandlerTesterTest {
@@ -109,6 +115,30 @@ final class HandlerTesterTest {
           .isEqualTo(Ending.COMPLETED);
     }
     Assumptions.abort("Expected failure: the tester completed what a server refuses");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resultAfterCompleteIsReportedUnlessItWasCommitted(boolean isCommitted) throws Exception {
+    Completion result = new Completion().addMessage("out", ByteString.EMPTY);
+    Handler handler =
+        task -> {
+          task.complete(isCommitted ? result : new Completion()).getOrThrow();
+          return result;
+        };
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    StreamHandler logHandler = new StreamHandler(log, new SimpleFormatter());
+    Logger logger = Logger.getLogger(Worker.class.getName());
+    logger.addHandler(logHandler);
+    try (HandlerTester tester = new HandlerTester(handler)) {
+      assertThat(tester.runTask("key", ByteString.EMPTY).ending()).isEqualTo(Ending.COMPLETED);
+      assertThat(runInCluster(UUID.randomUUID().toString(), handler)).isEqualTo(Ending.COMPLETED);
+    } finally {
+      logger.removeHandler(logHandler);
+      logHandler.close();
+    }
+    assertThat(log.toString(UTF_8).lines().filter(line -> line.contains("were dropped")))
+        .hasSize(isCommitted ? 0 : 2);
   }
 
   @Test

@@ -47,4 +47,8 @@ public final class Completion {
     followUps.add(followUp);
     return this;
   }
+
+  boolean isEmpty() {
+    return state == null && followUps.isEmpty();
+  }
 }

@@ -89,6 +89,8 @@ public final class HandlerTester implements AutoCloseable {
         Completion completion = handler.handleMessage(message);
         if (message.peekRemainingTime().isPresent()) {
           message.complete(completion).getOrThrow();
+        } else {
+          message.reportDroppedResult(completion);
         }
       } catch (Exception | Error e) {
         message.failAttempt(e, Duration.ZERO);

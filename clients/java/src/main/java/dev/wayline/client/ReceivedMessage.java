@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Closing it without acknowledging or completing it returns it to the queue.
  */
 public final class ReceivedMessage extends Grant {
+  private static final System.Logger LOGGER = System.getLogger(Worker.class.getName());
+
   final String queue;
   private final Delivery delivery;
   private final Checkpoint checkpoint;
   private volatile @Nullable Request lastNack;
+  private volatile @Nullable Completion sentCompletion;
 
   private ReceivedMessage(WaylineClient client, Renewer renewer, String queue, Delivery delivery) {
     super(client, renewer);
@@ -99,6 +102,7 @@ public final class ReceivedMessage extends Grant {
 
   /** Removes the message from the queue. */
   public Outcome<ReceiptResult> ack() throws InterruptedException {
+    sentCompletion = new Completion();
     return completeWith(createAckRequest().build())
         .flatMap(response -> toOutcome(response.getAck().getResults(0)));
   }
@@ -151,7 +155,8 @@ public final class ReceivedMessage extends Grant {
   /** Returns the complete or ack request for {@code completion}, after staging a large state. */
   Outcome<Request.Builder> prepareCompletion(Completion completion)
       throws IOException, InterruptedException {
-    if (!isTask() && completion.state == null && completion.followUps.isEmpty()) {
+    sentCompletion = completion;
+    if (!isTask() && completion.isEmpty()) {
       return new Outcome.Applied<>(createAckRequest());
     }
     CompleteRequest.Builder request =
@@ -177,6 +182,19 @@ public final class ReceivedMessage extends Grant {
       }
     }
     return new Outcome.Applied<>(Request.newBuilder().setComplete(request));
+  }
+
+  /** Logs an error if the handler has completed this message without its {@code result}. */
+  void reportDroppedResult(@Nullable Completion result) {
+    Completion sent = sentCompletion;
+    if (result != null && sent != null && !result.equals(sent) && !result.isEmpty()) {
+      LOGGER.log(
+          System.Logger.Level.ERROR,
+          ("the handler of message %s in queue \"%s\" returned a result after calling complete or ack,"
+                  + " so the returned follow-ups or state were dropped; pass them to complete, or"
+                  + " return them without that call")
+              .formatted(delivery.getMessageId(), queue));
+    }
   }
 
   static Outcome<CompleteResponse> toCompletionOutcome(Response response) {

@@ -158,6 +158,7 @@ public final class Worker implements AutoCloseable {
     // The handler has ended the message itself, or may have returned early because of its loss,
     // which the servers learn of later.
     if (message.peekRemainingTime().isEmpty()) {
+      message.reportDroppedResult(completion);
       return Optional.empty();
     }
     if (!stopping && message.isTask() && thread.threadQueue.shouldCompleteAndPoll()) {
