@@ -17,9 +17,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -56,10 +58,11 @@ final class MessageLister {
       throws IOException, InterruptedException {
     checkArgument(maxCount >= 0, "--max-messages is %s; it must not be negative", maxCount);
     long remainingCount = maxCount == 0 ? Long.MAX_VALUE : maxCount;
-    // Each state's first page takes three store writes in turn, so they are all requested at once.
+    // Each state's first page takes three store writes in turn, so they are requested at once.
+    // Only the last state waits, because a message whose delay ends meanwhile moves into it.
     Map<String, CompletableFuture<Reply>> firstPagesByState = new HashMap<>();
     Deque<String> states = new ArrayDeque<>(selectStates());
-    for (String state : states) {
+    for (String state : List.copyOf(states).subList(0, states.size() - 1)) {
       Request request =
           Request.newBuilder()
               .setListMessages(createRequest(queue, state, remainingCount, ""))
@@ -67,6 +70,7 @@ final class MessageLister {
       firstPagesByState.put(state, command.getClient().getExchangeClient().send(request));
     }
     ListMessagesResponse.Builder unprinted = ListMessagesResponse.newBuilder();
+    Set<String> earlierStateIds = new HashSet<>();
     boolean isDone = false;
     while (!isDone) {
       CompletableFuture<Reply> firstPage = firstPagesByState.remove(states.element());
@@ -80,8 +84,16 @@ final class MessageLister {
                         queue, states.element(), remainingCount, unprinted.getNextPageToken()))
                 .getOrThrow();
       }
-      unprinted.addAllMessages(page.getMessagesList()).setNextPageToken(page.getNextPageToken());
-      remainingCount -= page.getMessagesCount();
+      for (ListedMessage message : page.getMessagesList()) {
+        if (!earlierStateIds.contains(message.getMessageId())) {
+          unprinted.addMessages(message);
+          remainingCount--;
+        }
+        if (states.size() > 1) {
+          earlierStateIds.add(message.getMessageId());
+        }
+      }
+      unprinted.setNextPageToken(page.getNextPageToken());
       if (page.getNextPageToken().isEmpty()) {
         states.remove();
       }

@@ -1,13 +1,14 @@
 package dev.wayline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
-import org.junit.jupiter.api.Assumptions;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** {@code queue messages --group} asks for each state separately, and lists each message once. */
@@ -19,15 +20,32 @@ class MessageListerTest extends CommandTestBase {
     assertThat(countRows(Set.of("delayed"))).isOne();
   }
 
-  /** A known issue, expected to fail: the delay ends between two of the command's requests. */
+  /** The delay ends between two of the command's requests. */
   @Test
   void listsAMessageWhoseDelayEndsOnce() throws IOException {
-    long rowCount = countRows(Set.of("delayed", "ready"));
+    assertThat(countRows(Set.of("delayed", "ready"))).isOne();
+  }
 
-    assertThat(rowCount).isPositive();
-    assertThatThrownBy(() -> assertThat(rowCount).isOne(), "the known issue is fixed")
-        .isInstanceOf(AssertionError.class);
-    Assumptions.abort("Expected failure of a known issue");
+  @Test
+  void listsAMessageWhoseDelayEndsDuringTheListingOfDelayedMessages() throws IOException {
+    AtomicBoolean isReady = new AtomicBoolean();
+    handlers.put(
+        Request.OperationCase.LIST_MESSAGES,
+        request -> {
+          String state = request.getListMessages().getState();
+          Response.Builder response = Response.newBuilder();
+          var page = response.getListMessagesBuilder();
+          if (state.equals("delayed")) {
+            // A concurrent request for the ready messages would be answered meanwhile.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            isReady.set(true);
+          } else if (state.equals("ready") && isReady.get()) {
+            page.addMessagesBuilder().setMessageId(MESSAGE_ID).setState(state);
+          }
+          return response;
+        });
+
+    assertThat(countPrintedRows()).isOne();
   }
 
   /** Returns the printed rows of a message that the listings of {@code states} contain. */
@@ -43,7 +61,10 @@ class MessageListerTest extends CommandTestBase {
           }
           return response;
         });
+    return countPrintedRows();
+  }
 
+  private long countPrintedRows() throws IOException {
     assertThat(runCommand("queue messages jobs --group tonight")).as(errors.toString()).isZero();
     return output.toString().lines().filter(line -> line.contains(MESSAGE_ID)).count();
   }
