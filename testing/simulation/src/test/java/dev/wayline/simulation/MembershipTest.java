@@ -121,6 +121,22 @@ final class MembershipTest {
   }
 
   @Test
+  void serverThatWasPausedReplacesASilentPeerWithinTheFailureTimeout() {
+    startCluster(3);
+    ServerProcess first = simulation.cluster.getProcess(FIRST_ADDRESS);
+    first.pauseForMillis(20_000);
+    simulation.scheduler.runForMillis(45_000);
+    long digestOfAllOwners = heartbeats.get(FIRST_ADDRESS).getOwnersDigest();
+
+    simulation.cluster.getProcess("s2:1").pauseForMillis(20_000);
+    simulation.scheduler.runForMillis(1_100);
+
+    assertThat(heartbeats.get(FIRST_ADDRESS).getOwnersDigest())
+        .isNotEqualTo(digestOfAllOwners)
+        .isEqualTo(heartbeats.get("s1:1").getOwnersDigest());
+  }
+
+  @Test
   void serverWithASlowStoreLinkHasNoRootsUnderLightLoad() {
     startCluster(3);
     storeDelayMillis = 250;

@@ -54,8 +54,13 @@ public final class LatencyMonitor {
 
   /** Returns whether the process has just resumed from a long pause, or a loop is blocked. */
   public boolean isStalled() {
-    long nowMillis = controlLoop.getMonotonicMillis();
-    return nowMillis - tickDueMillis > PROCESS_STALL_MILLIS
+    return controlLoop.getMonotonicMillis() - tickDueMillis > PROCESS_STALL_MILLIS
+        || hasLongStall();
+  }
+
+  /** A long pause of the process counts again in the next tick, as the lag of its loops. */
+  public boolean hasLongStall() {
+    return controlLoop.getMonotonicMillis() - tickDueMillis > LOOP_STALL_MILLIS
         || probes.listLagsMillis().stream().anyMatch(lagMillis -> lagMillis > LOOP_STALL_MILLIS);
   }
 

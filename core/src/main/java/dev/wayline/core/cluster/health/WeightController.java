@@ -49,6 +49,9 @@ public final class WeightController {
   private static final int REPEATED_STALL_TICK_COUNT = 10;
   private static final int RECOVERED_TICK_COUNT = 300;
 
+  /** Outlasts the backlog of a long stall, which the peers have too if they shared the stall. */
+  private static final int RESUMED_TICK_COUNT = 25;
+
   /** A server is slow at first, and only load makes it faster. */
   private static final int COLD_TICK_COUNT = 100;
 
@@ -78,6 +81,7 @@ public final class WeightController {
   private int backoffTickCount;
   private long backoffEndTick;
   private long lastStallTick = -RECOVERED_TICK_COUNT;
+  private long overloadEndTick;
 
   private enum Stage {
     NEW,
@@ -146,7 +150,7 @@ public final class WeightController {
   /** Returns whether this server is so short of CPU time that its peers probably are too. */
   public boolean isOverloaded(Health health) {
     return HealthComparison.getDelayMillis(health) > HealthComparison.SATURATED_DELAY_MILLIS
-        || tickCount - lastStallTick < RECOVERED_TICK_COUNT;
+        || tickCount < overloadEndTick;
   }
 
   /** {@code owners} has the heartbeats of the other owners. */
@@ -241,10 +245,13 @@ public final class WeightController {
    *
    * @param hasTimedOut whether it has outlasted the failure timeout of peers that are not
    *     overloaded
+   * @param isLong whether no load explains it, so that it is no reason to delay later failovers
    */
-  public void recordStall(List<Heartbeat> owners, boolean hasTimedOut) {
+  public void recordStall(List<Heartbeat> owners, boolean hasTimedOut, boolean isLong) {
     long elapsedTickCount = tickCount - lastStallTick;
     lastStallTick = tickCount;
+    overloadEndTick =
+        Math.max(overloadEndTick, tickCount + (isLong ? RESUMED_TICK_COUNT : RECOVERED_TICK_COUNT));
     HealthComparison comparison = compareHealth(Health.getDefaultInstance(), owners);
     // In a general overload, each server that gave up would stall the next one.
     if (elapsedTickCount == 0 || comparison.doPeersLag() || !hasFewMoves(owners)) {

@@ -320,7 +320,10 @@ public final class Membership {
 
   private void detectStall() {
     if (phase == Phase.SERVING && latencyMonitor.isStalled() && !heartbeats.arePausesGeneral()) {
-      weights.recordStall(listOwningPeers(), latencyMonitor.hasExceededFailureTimeout());
+      weights.recordStall(
+          listOwningPeers(),
+          latencyMonitor.hasExceededFailureTimeout(),
+          latencyMonitor.hasLongStall());
       if (latencyMonitor.hasResumedFromLongPause()) {
         weights.recordAbsence("it was paused");
       }

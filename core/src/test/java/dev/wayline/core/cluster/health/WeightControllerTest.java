@@ -206,9 +206,22 @@ final class WeightControllerTest {
       boolean hasTimedOut, int peerAdmissionMillis, int expectedWeight) {
     joinIdleCluster();
 
-    controller.recordStall(createPeers(createHealth(10, peerAdmissionMillis, 2000)), hasTimedOut);
+    controller.recordStall(
+        createPeers(createHealth(10, peerAdmissionMillis, 2000)), hasTimedOut, /* isLong= */ false);
 
     assertThat(controller.getWeight()).isEqualTo(expectedWeight);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 59, true", "false, 61, false", "true, 4, true", "true, 6, false"})
+  void onlyShortStallsIndicateALastingOverload(
+      boolean isLong, int elapsedSeconds, boolean isOverloadExpected) {
+    joinIdleCluster();
+
+    controller.recordStall(createPeers(IDLE), /* hasTimedOut= */ true, isLong);
+    runSeconds(elapsedSeconds, IDLE, createPeers(IDLE));
+
+    assertThat(controller.isOverloaded(IDLE)).isEqualTo(isOverloadExpected);
   }
 
   @Test
