@@ -196,6 +196,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
 | [twenty-times-the-peak](measurements/twenty-times-the-peak.md) | 2027-01-10 | No target holds on shared hosts. Twelve servers held 48,000 cycles/s on quiet ones, and only 32,000 on the final code on busy ones; 24 carried 104,000 outside the limits. Where their time goes, and what limits 100 servers and Amazon S3. |  |
+| [two-servers-carry-the-fleet](measurements/two-servers-carry-the-fleet.md) | 2027-01-10 | In `objects`, two survivors are saturated by ordinary cycles. Handshakes matter only for 3 s, and repeated work adds about 15%. |  |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is a little over twice its limit, and is mostly the store's writes. Its CPU time is 3.7 times the limit in `packed` and 2.9 times in `objects`, evenly on all servers. |  |
 
 ## Bugs
@@ -242,6 +243,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [launcher-replaces-variables](bugs/cli/launcher-replaces-variables.md) | 2027-01-09 | The launcher replaced exported variables |  |
 | [message-file-array-name](bugs/cli/message-file-array-name.md) | 2027-01-09 | A message file accepted `"key": [""]` |  |
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
+| [message-listed-twice](bugs/cli/message-listed-twice.md) | 2027-01-10 | The command drops a message that an earlier state's listing had, and lists the ready messages last. |  |
 | [named-pipe-filter-killed](bugs/cli/named-pipe-filter-killed.md) | 2027-01-10 | A process that has a named pipe open only for reading is now an output filter. |  |
 | [output-filter-killed](bugs/cli/output-filter-killed.md) | 2027-01-10 | The CLI now waits for the processes that read a command's pipes, and names the others that it kills. | [filter-under-timeout-killed](bugs/cli/filter-under-timeout-killed.md) (the rule on process groups) |
 | [signal-at-command-start-hangs](bugs/cli/signal-at-command-start-hangs.md) | 2027-01-10 | The guard's files are read without a channel, which fails on an interrupted thread. |  |
@@ -443,7 +445,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [python-task-timeout-leaks-lock](bugs/python/python-task-timeout-leaks-lock.md) | 2027-01-09 | `task_timeout` left locks held |  |
 | [python-thread-limit-hangs-worker](bugs/python/python-thread-limit-hangs-worker.md) | 2027-01-09 | An idle Python worker hung after one thread could not start |  |
 | [python-unknown-staging-keeps-task](bugs/python/python-unknown-staging-keeps-task.md) | 2027-01-09 | A task stayed held after its checkpoint's staging had an unknown outcome |  |
-| [result-after-block-dropped-silently](bugs/python/result-after-block-dropped-silently.md) | 2027-01-10 | The worker logs an error for follow-ups or a state that it can no longer commit. The loss itself is still open. |  |
+| [result-after-block-dropped-silently](bugs/python/result-after-block-dropped-silently.md) | 2027-01-10 | In a handler, a task's block never completes the task. The worker does, with the handler's result. |  |
 | [stopping-worker-erases-history](bugs/python/stopping-worker-erases-history.md) | 2027-01-10 | A refund after a stop waits until the open polls have ended. |  |
 | [suspended-subprocess-continued](bugs/python/suspended-subprocess-continued.md) | 2027-01-10 | A subprocess gets SIGCONT only after a renewal, and SIGKILL at once without a valid lease. |  |
 | [task-block-drops-result](bugs/python/task-block-drops-result.md) | 2027-01-10 | In a handler that has created a result, a task's block leaves the completion to the worker. |  |

@@ -13,6 +13,7 @@ from runner.slots import Slots
 
 PR_SET_CHILD_SUBREAPER = 36
 POLL_INTERVAL_SECONDS = 0.05
+LOW_PRIORITY_PREFIX = ["nice", "-n", "10"]
 
 
 @dataclass
@@ -22,8 +23,10 @@ class Stage:
     dependencies: list[str] = field(default_factory=list)
     slot_count: int = 0
     environment: dict[str, str] = field(default_factory=dict)
-    # No other stage starts while this one is ready or running.
+    # Only stages of low priority start while this one is ready or running.
     blocks_others: bool = False
+    # For what runs in virtual time, and so can take whatever CPU time the other stages leave.
+    has_low_priority: bool = False
 
     def get_suite_name(self) -> str:
         """The stages of a suite that has several are named SUITE:PART."""
@@ -79,9 +82,12 @@ class Scheduler:
             _kill_descendants()
 
     def _select_startable(self, ready_stages: list[Stage]) -> list[Stage]:
+        low_priority_stages = [stage for stage in ready_stages if stage.has_low_priority]
         if any(running.stage.blocks_others for running in self._running_stages.values()):
-            return []
-        return [stage for stage in ready_stages if stage.blocks_others][:1] or ready_stages
+            return low_priority_stages
+        if blocking_stages := [stage for stage in ready_stages if stage.blocks_others]:
+            return [blocking_stages[0], *low_priority_stages]
+        return ready_stages
 
     def _is_ready(self, stage: Stage) -> bool:
         return all(
@@ -94,7 +100,7 @@ class Scheduler:
         directory.mkdir(parents=True)
         with (directory / "log").open("wb") as log:
             process = subprocess.Popen(
-                stage.command,
+                [*(LOW_PRIORITY_PREFIX if stage.has_low_priority else []), *stage.command],
                 env={**os.environ, **stage.environment, "TEST_REPORTS": str(directory)},
                 stdin=subprocess.DEVNULL,
                 stdout=log,

@@ -14,8 +14,6 @@ PREVIOUS_RELEASE_COMMIT = "3dddf129"
 OUTPUT_DIRECTORY = Path(".tools/test-output").resolve()
 MEMORY_GIBIBYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 30
 WORKER_COUNT = max(1, CORE_COUNT // 8)
-# For what runs in virtual time, and so can take whatever CPU time the other suites leave.
-LOW_PRIORITY = ["nice", "-n", "10"]
 SIMULATION_FLAGS = [
     "-XX:+UseParallelGC",
     "-XX:ErgoHeapSizeLimit=10g",
@@ -26,7 +24,7 @@ SIMULATION_FLAGS = [
 # Each has a JVM of its own. There it neither queues behind short tests for its slots, nor starves
 # their clients with the load that it generates.
 LOAD_TEST_CLASSES = ("BenchSmokeTest", "CapacityTest", "JobSurvivalTest", "OutageScenarioTest")
-# Each runs alone, because it skips its bounds on the completed work on an overloaded machine.
+# Only stages of low priority run beside these, which skip their bounds on an overloaded machine.
 REAL_TIME_TEST_CLASSES = ("BenchSmokeTest", "OutageScenarioTest")
 
 
@@ -54,13 +52,14 @@ def create_script_suites() -> list[Stage]:
         Stage("audit", ["testing/audit/check"], ["build"], 3),
         Stage(
             "planted-bugs",
-            [*LOW_PRIORITY, "testing/simulation/plant-bugs", "--no-build", "--directed"],
+            ["testing/simulation/plant-bugs", "--no-build", "--directed"],
             ["build"],
+            has_low_priority=True,
         ),
         Stage("scripts", [".ci/check-scripts"], ["tools"]),
         Stage("alerts", [".ci/check-alerts"], ["tools"]),
         Stage("kubernetes", ["deploy/check-kubernetes"]),
-        Stage("models", [*LOW_PRIORITY, "testing/models/check"]),
+        Stage("models", ["testing/models/check"], has_low_priority=True),
     ]
 
 
@@ -77,7 +76,7 @@ def create_java_suites(class_patterns: list[str], properties: list[str]) -> list
             stages += _create_integration_stages(module, classes, jvm_flags)
         elif name == "simulation":
             stages.append(_create_junit_stage(name, module, classes, SIMULATION_FLAGS + jvm_flags))
-            stages[-1].command[:0] = LOW_PRIORITY
+            stages[-1].has_low_priority = True
         else:
             stages.append(_create_junit_stage(name, module, classes, jvm_flags))
             stages[-1].slot_count = WORKER_COUNT if name == "examples" else 1

@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -74,6 +75,18 @@ def test_blocking_stage_ends_before_others_start_even_if_it_fails(run_stages, tm
     )
 
     assert "other passed" in output
+
+
+def test_low_priority_stage_runs_beside_a_blocking_stage(run_stages, tmp_path):
+    wait_script = f"timeout 30 sh -c 'until test -s {tmp_path}/niceness; do sleep 0.1; done'"
+
+    has_passed, _ = run_stages(
+        create_stage("blocking", wait_script, blocks_others=True),
+        create_stage("low", f"nice >{tmp_path}/niceness", has_low_priority=True),
+    )
+
+    assert has_passed
+    assert int((tmp_path / "niceness").read_text()) == min(os.nice(0) + 10, 19)
 
 
 def test_stage_waits_for_its_slots(run_stages, tmp_path):

@@ -74,3 +74,12 @@ because a test with two clusters could deadlock.
 | `OutageScenarioTest`, later | At a load of 190, the hot key's cycles after the outage were 14 and 20 in the two layouts at once, against over 56 before it. In four starved runs that rate moved between 1 and 16 a second, before the outage too | No other suite starts until it has ended, which adds a minute. The test is unchanged |
 
 The audit's failure in the first run was not from load: its check of groups lacked the new state `failed`.
+
+## On 8 cores
+
+The first run on a machine of 8 cores shared it with other builds, at a load of 17 to 40.
+
+| Seen | Change |
+|---|---|
+| `BenchSmokeTest` runs one case at a time there. With `OutageScenarioTest` it held back all other suites for 817 s, although a case needs about 4 cores | The suites of low priority start beside them. `MachineLoad` reports an overload only if idle time and low-priority threads together have under a fifth of the CPU time, so those suites cause no skip |
+| `RealStoreTest.listsAndDeletesMoreThanOnePage` got a reset from Azurite | Azurite 3.35.0 ignores `--blobKeepAliveTimeout`: it reads the flag under another name, and its responses said `timeout=5`. The installer corrects the name. That a request crossed such a close is inferred |
