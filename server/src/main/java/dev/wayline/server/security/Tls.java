@@ -12,6 +12,8 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -138,7 +140,8 @@ public final class Tls {
     try {
       if (authorityFile != null) {
         serverBuilder.trustManager(new ByteArrayInputStream(authority));
-        trustManager = createTrustManager(authority);
+        // Without one, no connection pays for the exception that reports a missing certificate.
+        trustManager = requestsClientCertificate ? createTrustManager(authority) : null;
         peerBuilder.trustManager(new ByteArrayInputStream(authority));
       }
     } catch (IllegalArgumentException | GeneralSecurityException exception) {
@@ -147,6 +150,10 @@ public final class Tls {
     SslContext server =
         serverBuilder
             .clientAuth(requestsClientCertificate ? ClientAuth.OPTIONAL : ClientAuth.NONE)
+            // By default, Netty compresses the same certificate again in every full handshake.
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build())
             // HTTP/2 carries only gRPC, whose clients offer nothing else. curl and browsers offer
             // both.
             .applicationProtocolConfig(
