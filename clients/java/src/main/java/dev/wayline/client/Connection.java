@@ -192,6 +192,10 @@ final class Connection {
       reserveBatch(framedBytes).addRequests(request);
     }
     if (!call.mayWait()) {
+      // The load generator's HTTP transport has no pings.
+      if (dispatcher.options.channelFactory == null) {
+        silence.pingIfLongSilent();
+      }
       silence.expectResponse();
     }
   }
