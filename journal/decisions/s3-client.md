@@ -114,6 +114,28 @@ So it gains about 20 µs, or 2%, for an HTTP parser of 270 lines. A small reques
 **Handshakes take another 30 µs a cycle,** because S3 closes a connection after 100 requests. Over half of that is the post-quantum key exchange, which a resumed session repeats.
 X25519 alone, or a resumption of TLS 1.2, would save about 2%. Both weaken the encryption of the customers' data, so neither was built.
 
+## Connections that expire between bursts
+
+One handshake for 100 requests is the floor, but the pool opened more. It took the most recently used connection, so the surplus of one burst expired before the next.
+In profiles of the saturated fleet, connections took about 4% of the CPU time, and over a third of the time in closes followed a timeout.
+
+For a minute after a pool last needed a new connection, a request now takes the oldest idle one if that has been idle for a second.
+Two builds ran side by side on a virtual machine of 32 cores with 26% of steal time, each at 2,800 cycles/s on three servers of 2 cores; one run.
+
+| | Requests | Opened connections | For 100 requests | Closed as idle |
+|---|--:|--:|--:|--:|
+| The most recently used first | 414,309 | 4,926 | 1.19 | 1,046 |
+| **The surplus is kept** | 448,271 | 4,602 | 1.03 | 0 |
+
+That is 14% fewer handshakes, or about 0.5% of the CPU time (calculated). The totals, 1.188 and 1.181 ms a cycle, cannot show so little. The second build also ran without the transfer window.
+I had guessed 1.5% from the saturated profiles; a saturated fleet was not measured again. A second run, with four endpoints instead of two, opened 1.06 for 100 requests.
+
+| Not built | Why |
+|---|---|
+| Always the oldest first | All connections would reach their 100th request together, and a store that closes none would keep the surplus for good |
+| A longer idle timeout | See below |
+| Connecting without a virtual thread | About 0.1% in the profile |
+
 ## Other decisions
 
 These were reasoned, not measured against alternatives.

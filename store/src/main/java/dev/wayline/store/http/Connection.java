@@ -65,6 +65,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.timeoutNanos = timeoutNanos;
   }
 
+  long getStartNanos() {
+    return startNanos;
+  }
+
   void closeIfTimedOut(long nowNanos) {
     long limitNanos =
         timeoutNanos + (parser == null ? 0 : parser.getAnnouncedBytes() * TIMEOUT_NANOS_PER_BYTE);

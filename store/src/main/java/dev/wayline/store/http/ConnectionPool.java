@@ -16,8 +16,8 @@ import java.util.Set;
 /**
  * The keep-alive connections from one event loop to one endpoint. Only that loop may use it.
  *
- * <p>An exchange takes the most recently used idle connection, so that a surplus expires. If there
- * is none, it waits for whichever comes first: a new connection or a released one.
+ * <p>An exchange takes one of the {@link IdleConnections}. If there is none, it waits for whichever
+ * comes first: a new connection or a released one.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's futures return themselves, for chaining.
 public final class ConnectionPool {
@@ -40,7 +40,7 @@ public final class ConnectionPool {
   private final ConnectionQuota quota;
 
   private final Set<Connection> connections = new HashSet<>();
-  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+  private final IdleConnections idleConnections;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private int connectingCount;
   private boolean isScanScheduled;
@@ -56,6 +56,7 @@ public final class ConnectionPool {
     this.signer = signer;
     this.limits = limits;
     this.quota = quota;
+    this.idleConnections = new IdleConnections(limits.idleTimeout());
   }
 
   Endpoint getEndpoint() {
@@ -96,13 +97,13 @@ public final class ConnectionPool {
       connection.close();
       return;
     }
-    idleConnections.addLast(connection);
+    idleConnections.addConnection(connection);
     dispatchWaiters();
   }
 
   private void dispatchWaiters() {
     while (!waiters.isEmpty() && !idleConnections.isEmpty()) {
-      Connection connection = idleConnections.removeLast();
+      Connection connection = idleConnections.removeNext(waiters.getFirst().startNanos());
       if (connection.isActive()) {
         Exchange exchange = waiters.removeFirst().exchange();
         byte[] head = signer.buildSignedHead(exchange.request());
@@ -115,6 +116,7 @@ public final class ConnectionPool {
   }
 
   private void openConnection() {
+    idleConnections.recordShortage(System.nanoTime());
     connectingCount++;
     Connection connection = new Connection(this);
     Future<Channel> opened = connector.openChannel(loop, connection);
@@ -171,7 +173,7 @@ public final class ConnectionPool {
           "no connection within " + limits.baseTimeout().toMillis() + " ms");
     }
     List.copyOf(connections).forEach(connection -> connection.closeIfTimedOut(nowNanos));
-    idleConnections.removeIf(connection -> !connection.isActive());
+    idleConnections.removeClosed();
     if (!connections.isEmpty() || !waiters.isEmpty()) {
       scheduleScan();
     }
