@@ -207,7 +207,8 @@ final class Tree {
   }
 
   long countLayerBytes() {
-    return layers.stream().mapToLong(Layer::getByteCount).sum();
+    // Runs for each load of a key, which usually has no layer.
+    return layers.isEmpty() ? 0 : layers.stream().mapToLong(Layer::getByteCount).sum();
   }
 
   /** Includes replaced rows and tombstones. */
