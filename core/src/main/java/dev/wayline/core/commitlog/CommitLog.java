@@ -1,6 +1,7 @@
 package dev.wayline.core.commitlog;
 
 import com.google.protobuf.ByteString;
+import dev.wayline.core.commitlog.EntryVerifier.WrittenEntry;
 import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.Storage;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class CommitLog {
   private final ServerLogs serverLogs;
   private final Loop loop;
   private final LongSupplier intervalMillis;
+  private final EntryVerifier verifier;
   private final long id;
 
   /** A replay's work is measured in bytes, and each entry counts for this many more. */
@@ -63,6 +66,10 @@ public final class CommitLog {
   private long acknowledgedCount;
   private long deletedCount;
   private long initialOutageCount;
+
+  /** The checks that the next entry awaits. Later ones would delay it whenever a read is stale. */
+  private long dueCheckCount;
+
   private long totalBytes;
   private long inFlightBytes;
   private long lastEntryMillis;
@@ -122,6 +129,7 @@ public final class CommitLog {
     final List<LoggedVersion> versions = new ArrayList<>();
     Cancellable writer = Cancellable.NONE;
     Cancellable timeout = Cancellable.NONE;
+    long requiredCheckCount;
     int byteCount;
     boolean isStored;
   }
@@ -132,6 +140,7 @@ public final class CommitLog {
     this.storage = storage;
     this.loop = storage.loop();
     this.intervalMillis = intervalMillis;
+    this.verifier = new EntryVerifier(storage.store(), this::acknowledgeEntries, this::close);
     this.id = serverLogs.allocateId();
     this.usualTailBytes = LogReplay.computeUsualTailBytes(storage.config());
     this.lastEntryMillis = loop.getMonotonicMillis();
@@ -191,6 +200,7 @@ public final class CommitLog {
       entry.timeout.cancel();
     }
     pendingEntries.clear();
+    verifier.cancelChecks();
     waitingMembers.clear();
     List.copyOf(pins).forEach(pin -> pin.member.onLogClosed(this));
   }
@@ -248,6 +258,14 @@ public final class CommitLog {
     storage.counters().incrementCounter(Counter.LOG_ENTRIES);
     long entryIntervalMillis = intervalMillis.getAsLong();
     nextStartMillis = Math.max(nextStartMillis, loop.getMonotonicMillis()) + entryIntervalMillis;
+    List<WrittenEntry> predecessors = verifier.listNewestEntries();
+    // An entry in flight will start these checks. Without one, the last entry may be of any age.
+    if (pendingEntries.isEmpty()) {
+      predecessors.forEach(verifier::startCheck);
+      dueCheckCount = verifier.getStartedCheckCount();
+    }
+    entry.requiredCheckCount = dueCheckCount;
+    dueCheckCount = verifier.getStartedCheckCount();
     pendingEntries.add(entry);
     inFlightBytes += entry.byteCount;
     String name = ObjectNames.getLogEntryName(id, index);
@@ -257,8 +275,14 @@ public final class CommitLog {
     if (index % MARKER_INTERVAL_COUNT == 0) {
       requestMarkerWrite(name);
     }
+    Consumer<String> onStored =
+        tag -> {
+          verifier.recordStored(new WrittenEntry(index, name, body, tag), predecessors);
+          handleStored(entry);
+        };
     EntryWriter writer =
-        new EntryWriter(storage.store(), name, body, isStored -> handleResult(entry, isStored));
+        new EntryWriter(
+            storage.store(), name, body, tag -> tag.ifPresentOrElse(onStored, this::close));
     entry.writer = writer;
     // The log's prefix or endpoint may be failing, while those of its roots work.
     entry.timeout =
@@ -280,17 +304,23 @@ public final class CommitLog {
     return storage.store().getGuard().getOutageCount(ObjectNames.getLogEntryName(id, 0));
   }
 
-  private void handleResult(PendingEntry entry, boolean isStored) {
+  private void handleStored(PendingEntry entry) {
     // A store that restarts may lose its last entries, and no replay would get past that hole.
     // The CAS with which each root continues stores their deltas again.
-    if (!isStored || getOutageCount() != initialOutageCount) {
+    if (getOutageCount() != initialOutageCount) {
       close();
       return;
     }
     entry.isStored = true;
-    entry.timeout.cancel();
-    while (!pendingEntries.isEmpty() && pendingEntries.getFirst().isStored) {
+    acknowledgeEntries();
+  }
+
+  private void acknowledgeEntries() {
+    while (!pendingEntries.isEmpty()
+        && pendingEntries.getFirst().isStored
+        && verifier.hasPassedChecks(pendingEntries.getFirst().requiredCheckCount)) {
       PendingEntry acknowledged = pendingEntries.removeFirst();
+      acknowledged.timeout.cancel();
       acknowledgedCount++;
       inFlightBytes -= acknowledged.byteCount;
       acknowledged.versions.forEach(
@@ -328,6 +358,7 @@ public final class CommitLog {
   /** Leaves the entries that were never acknowledged to the sweep, since a fence may be there. */
   private void deleteUnpinnedEntries() {
     long endIndex = Math.min(acknowledgedCount, pins.isEmpty() ? nextIndex : pins.getFirst().index);
+    verifier.removeEntriesBefore(endIndex);
     for (; deletedCount < endIndex; deletedCount++) {
       storage.deleter().deleteObject(ObjectNames.getLogEntryName(id, deletedCount));
     }

@@ -11,6 +11,7 @@ import dev.wayline.core.port.ObjectStore.GetResult;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.PutResult;
 import dev.wayline.core.port.ObjectStore.Written;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Creates one entry. A failed precondition may be the effect of a hedge, so a read decides. */
@@ -18,12 +19,16 @@ final class EntryWriter implements Cancellable {
   private final StoreClient store;
   private final String name;
   private final ByteString body;
-  private final Consumer<Boolean> onResult;
+  private final Consumer<Optional<String>> onResult;
   private Cancellable request = Cancellable.NONE;
   private boolean isFinished;
 
-  /** {@code onResult} receives false if the store has a fence there, or refuses the entry. */
-  EntryWriter(StoreClient store, String name, ByteString body, Consumer<Boolean> onResult) {
+  /**
+   * {@code onResult} receives the entry's tag, or nothing if the store has a fence there, or
+   * refuses the entry.
+   */
+  EntryWriter(
+      StoreClient store, String name, ByteString body, Consumer<Optional<String>> onResult) {
     this.store = store;
     this.name = name;
     this.body = body;
@@ -36,8 +41,8 @@ final class EntryWriter implements Cancellable {
         store.putObject(name, body, new IfAbsent(), Priority.RENEWAL, this::handleWrite);
     write.setLateResultHandler(
         result -> {
-          if (result instanceof Written) {
-            finish(true);
+          if (result instanceof Written(String tag)) {
+            finish(Optional.of(tag));
           }
         });
     request = write;
@@ -54,9 +59,9 @@ final class EntryWriter implements Cancellable {
       if (failed.cause() != Failed.Cause.PERMANENT) {
         return false;
       }
-      finish(false);
-    } else if (result instanceof Written) {
-      finish(true);
+      finish(Optional.empty());
+    } else if (result instanceof Written(String tag)) {
+      finish(Optional.of(tag));
     } else {
       request = store.getObject(name, Priority.RENEWAL, this::handleRead);
     }
@@ -65,15 +70,15 @@ final class EntryWriter implements Cancellable {
 
   private boolean handleRead(GetResult result, StoreRequest<GetResult> read) {
     if (result instanceof Found found) {
-      finish(found.body().equals(body));
+      finish(found.body().equals(body) ? Optional.of(found.tag()) : Optional.empty());
     }
     return isFinished;
   }
 
-  private void finish(boolean isStored) {
+  private void finish(Optional<String> tag) {
     if (!isFinished) {
       cancel();
-      onResult.accept(isStored);
+      onResult.accept(tag);
     }
   }
 }

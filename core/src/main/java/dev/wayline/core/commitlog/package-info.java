@@ -17,6 +17,9 @@
  *       by the log's writer, after it has closed the log.
  * </ul>
  *
+ * <p>A store can also go back without an outage. So each entry is read back ({@code
+ * EntryVerifier}), and so is the root object with which a root enters the log.
+ *
  * <p>Any trouble closes the log, and its roots continue by CAS. See
  * journal/decisions/commit-log.md.
  */

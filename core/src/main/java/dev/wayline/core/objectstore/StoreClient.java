@@ -40,6 +40,8 @@ public final class StoreClient {
   private static final long MAX_QUEUED_WRITE_BYTES = 128 << 20;
   private static final long PACED_BATCH_DELAY_MILLIS = 300;
   private static final int MAX_NOT_FOUND_COUNT = 10;
+  private static final int MAX_VERSION_READ_COUNT = 3;
+  private static final long VERSION_READ_TIMEOUT_MILLIS = 300;
   private static final int MAX_TIMED_WRITE_BYTES = 1 << 20;
 
   final Loop loop;
@@ -149,6 +151,32 @@ public final class StoreClient {
               && handler.acceptResult(ObjectRepair.repairIfDamaged(name, found), request);
         };
     return startRequest(createRead(name, null, 0), priority, verifier);
+  }
+
+  /**
+   * Reads one byte of an object that this process has written, and runs {@code onFound} if it has
+   * {@code tag}. Otherwise {@code onUnknown} runs soon, and only a conditional write can tell a
+   * lost version from reads that lag or fail.
+   */
+  public Cancellable findVersion(String name, String tag, Runnable onFound, Runnable onUnknown) {
+    Handler<GetResult> handler =
+        (result, request) -> {
+          if (result instanceof Found found && found.tag().equals(tag)) {
+            onFound.run();
+          } else if (request.getResultCount() < MAX_VERSION_READ_COUNT) {
+            return false;
+          } else {
+            onUnknown.run();
+          }
+          return true;
+        };
+    var read =
+        new StoreRequest<>(
+            context, createRead(name, new Range(0, 1), 0), Priority.RENEWAL, handler);
+    read.disableCheck();
+    read.setTimeout(VERSION_READ_TIMEOUT_MILLIS, onUnknown);
+    read.submitAttempt();
+    return read;
   }
 
   /** As {@link #getObject}, but the first attempt starts before every queued read. */

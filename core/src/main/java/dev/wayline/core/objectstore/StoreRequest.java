@@ -36,6 +36,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   private boolean hasUnknownAttempt;
   private boolean hasHeldSuccess;
   private boolean checksAfterResult;
+  private boolean needsCheck = true;
   private OptionalLong baseWriteMillis = OptionalLong.empty();
   private boolean isFinished;
   private Consumer<R> onLateResult = _ -> {};
@@ -156,6 +157,11 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   void setBaseWriteMillis(OptionalLong baseWriteMillis) {
     this.baseWriteMillis = baseWriteMillis;
     checksAfterResult = baseWriteMillis.isEmpty();
+  }
+
+  /** For a read whose result is not loaded, and whose caller has checks of its own. */
+  void disableCheck() {
+    needsCheck = false;
   }
 
   /** Lets the request inherit the priority of work that waits for it. */
@@ -280,6 +286,7 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
     if (barrier == null
         || operation.latency == null
         || checksAfterResult
+        || !needsCheck
         || !ObjectNames.isCommitName(operation.name)
         || (baseWriteMillis.isPresent()
             && barrier.isCheckedByCas(nowMillis - baseWriteMillis.getAsLong()))) {

@@ -14,6 +14,7 @@ import dev.wayline.core.metrics.Counters.Counter;
 import dev.wayline.core.objectstore.ObjectNames;
 import dev.wayline.core.objectstore.RootId;
 import dev.wayline.core.objectstore.Storage;
+import dev.wayline.core.port.Cancellable;
 import dev.wayline.core.port.Loop;
 import dev.wayline.core.port.ObjectStore.IfAbsent;
 import dev.wayline.core.port.ObjectStore.IfMatch;
@@ -77,6 +78,9 @@ final class CommitLoop implements CommitLog.Member {
   /** The outages of the root's endpoint before the CAS with which it entered its log. */
   private long attachOutageCount;
 
+  /** Null once the store has shown that it kept the CAS with which the root entered its log. */
+  private @Nullable Attachment unverifiedAttachment;
+
   private boolean hasDeltaAfterCheckpoint;
   private boolean isRetiring;
 
@@ -89,6 +93,19 @@ final class CommitLoop implements CommitLog.Member {
     /** Waits for the {@link CommitSchedule}. */
     DELAYED,
     LOGGING
+  }
+
+  /** No replay reads the log if a rollback has undone this CAS, so the deltas wait for a check. */
+  private static final class Attachment {
+    final String tag;
+    Cancellable read = Cancellable.NONE;
+
+    /** The newest version that the log has acknowledged, or 0 before the first. */
+    long loggedSequence;
+
+    Attachment(String tag) {
+      this.tag = tag;
+    }
   }
 
   /** Receives the results of the writes. */
@@ -139,6 +156,7 @@ final class CommitLoop implements CommitLog.Member {
     phase = Phase.STOPPED;
     isCommitRequested = false;
     log = null;
+    clearAttachment();
     pins.abandon();
   }
 
@@ -282,7 +300,7 @@ final class CommitLoop implements CommitLog.Member {
         baseWriteMillis = OptionalLong.of(commit.startMillis());
         pins.recordStored(pin);
         listener.onStored(commit.getSequence());
-        onCommitted(commit, pin == null ? null : pin.getLog());
+        onCommitted(commit, pin == null ? null : pin.getLog(), tag);
       }
       case Predicted(String tag) -> onPredicted(tag);
       case Lost() -> listener.onLost();
@@ -290,14 +308,19 @@ final class CommitLoop implements CommitLog.Member {
     }
   }
 
-  private void onCommitted(Root.Commit commit, @Nullable CommitLog namedLog) {
+  private void onCommitted(Root.Commit commit, @Nullable CommitLog namedLog, String tag) {
     Root current = requireNonNull(root);
     long writeMillis = loop.getMonotonicMillis() - commit.startMillis();
     String expectedReleaseKey = confirmCommits(current, commit.getSequence());
-    if (current.getScope().isClosed() || phase == Phase.LOGGING) {
+    if (current.getScope().isClosed()) {
+      return;
+    }
+    if (phase == Phase.LOGGING) {
+      confirmAttachment();
       return;
     }
     if (namedLog != null && !namedLog.isClosed() && !isRetiring) {
+      unverifiedAttachment = new Attachment(tag);
       enterLog(namedLog);
       return;
     }
@@ -355,6 +378,9 @@ final class CommitLoop implements CommitLog.Member {
     precondition = new IfMatch(tag);
     // The next checkpoint proves the tag. Another owner would have fenced the log.
     if (phase == Phase.LOGGING) {
+      if (unverifiedAttachment != null) {
+        leaveLog();
+      }
       return;
     }
     isCommitRequested = true;
@@ -375,6 +401,7 @@ final class CommitLoop implements CommitLog.Member {
       return;
     }
     log = null;
+    clearAttachment();
     if (writer != null) {
       phase = Phase.WRITING;
     } else {
@@ -418,21 +445,65 @@ final class CommitLoop implements CommitLog.Member {
     if (source.equals(log) && getOutageCount() != attachOutageCount) {
       leaveLog();
     }
-    if (source.equals(log)) {
-      Root current = requireNonNull(root);
-      current.getScope().runTask(() -> confirmDeltas(current, sequence));
+    if (!source.equals(log)) {
+      return;
     }
+    Attachment attachment = unverifiedAttachment;
+    if (attachment == null) {
+      confirmDeltas(sequence);
+      return;
+    }
+    // After this read, a rollback of the root object also undoes an entry, which the log notices.
+    if (attachment.loggedSequence == 0) {
+      attachment.read =
+          storage
+              .store()
+              .findVersion(
+                  ObjectNames.getRootName(id),
+                  attachment.tag,
+                  this::confirmAttachment,
+                  this::requestCheckpoint);
+    }
+    attachment.loggedSequence = sequence;
+  }
+
+  /** Follows a read of the root object's version, or a checkpoint that has replaced it. */
+  private void confirmAttachment() {
+    long loggedSequence = unverifiedAttachment == null ? 0 : unverifiedAttachment.loggedSequence;
+    clearAttachment();
+    if (loggedSequence > 0) {
+      confirmDeltas(loggedSequence);
+    }
+  }
+
+  private void clearAttachment() {
+    if (unverifiedAttachment != null) {
+      unverifiedAttachment.read.cancel();
+      unverifiedAttachment = null;
+    }
+  }
+
+  /** Has the next delta's version written by CAS too. */
+  private void requestCheckpoint() {
+    checkpointFlushCount = 0;
+    requestCommit();
   }
 
   private long getOutageCount() {
     return storage.store().getGuard().getOutageCount(ObjectNames.getRootName(id));
   }
 
-  private void confirmDeltas(Root current, long sequence) {
-    String expectedReleaseKey = confirmCommits(current, sequence);
-    if (expectedReleaseKey != null) {
-      schedule.expectRelease(expectedReleaseKey);
-    }
+  private void confirmDeltas(long sequence) {
+    Root current = requireNonNull(root);
+    current
+        .getScope()
+        .runTask(
+            () -> {
+              String expectedReleaseKey = confirmCommits(current, sequence);
+              if (expectedReleaseKey != null) {
+                schedule.expectRelease(expectedReleaseKey);
+              }
+            });
   }
 
   @Override
@@ -441,10 +512,13 @@ final class CommitLoop implements CommitLog.Member {
       return false;
     }
     Root current = requireNonNull(root);
-    if (hasDeltaAfterCheckpoint || isCommitRequested) {
+    if (!hasDeltaAfterCheckpoint && !isCommitRequested) {
+      leaveLog();
+    } else if (unverifiedAttachment == null) {
       current.getScope().runTask(() -> prepareCheckpoint(current.getCompactor()));
     } else {
-      leaveLog();
+      // A checkpoint before the root's first entry would not verify the attachment.
+      return false;
     }
     return true;
   }

@@ -169,7 +169,10 @@ final class OutageTest {
     List<String> loadedRoots = new ArrayList<>();
     script.cluster.setStoreRequestFilter(
         (_, request) -> {
-          if (request instanceof StoreRequest.Get get && ObjectNames.isCommitName(get.name())) {
+          // A load reads whole objects. A writer checks its own by reading one byte.
+          if (request instanceof StoreRequest.Get get
+              && get.range() == null
+              && ObjectNames.isCommitName(get.name())) {
             loadedRoots.add(get.name());
           }
           return true;
