@@ -30,6 +30,7 @@ public final class ServerStalls {
   private long stallStartMillis = NONE;
 
   private long latestCommitStartMillis = Long.MIN_VALUE;
+  private long ownerChangeMillis = Long.MIN_VALUE;
 
   /** Since when a peer may hold a renewal that has not arrived, or {@link Long#MAX_VALUE}. */
   private long peerSilenceStartMillis = NONE;
@@ -93,6 +94,10 @@ public final class ServerStalls {
         endMillis - GracePeriods.MAX_GRACE_MILLIS,
         endMillis + GracePeriods.MAX_GRACE_MILLIS,
         nowMillis);
+  }
+
+  public synchronized void recordOwnerChange(long nowMillis) {
+    ownerChangeMillis = Math.max(ownerChangeMillis, nowMillis);
   }
 
   synchronized void recordCommitStart(long nowMillis) {
@@ -161,10 +166,17 @@ public final class ServerStalls {
   /**
    * An outage precedes the first commit that meets it, and so does the deadline for which that
    * commit was made. The deadline's root may be evicted, and must find it delayed at its next load.
+   *
+   * <p>No server commits for the deadline of a root that has moved and is not loaded. So a long
+   * stall that begins in the grace period of a move covers that period too.
    */
   private long estimateStartMillis(long nowMillis) {
-    return stallStartMillis == NONE
-        ? NONE
+    if (stallStartMillis == NONE) {
+      return NONE;
+    }
+    long earliestMoveMillis = stallStartMillis - GracePeriods.MAX_GRACE_MILLIS;
+    return ownerChangeMillis >= earliestMoveMillis && isInLongStall(nowMillis)
+        ? earliestMoveMillis
         : stallStartMillis - Math.clamp((nowMillis - stallStartMillis) / 4, 0, MAX_LEAD_MILLIS);
   }
 }

@@ -153,6 +153,7 @@ public final class RootHost {
   }
 
   public void onOwnersChanged(Predicate<RootId> hasMoved) {
+    storage.stalls().recordOwnerChange(storage.loop().getMonotonicMillis());
     recentMoves.addLast(new Move(hasMoved, storage.loop().getMonotonicMillis()));
     storage.loop().schedule(GracePeriods.MAX_GRACE_MILLIS, recentMoves::removeFirst);
     caches.values().forEach(cache -> cache.onOwnersChanged(hasMoved));

@@ -95,6 +95,29 @@ final class OutageTest {
     script.clients.checkFinalHistory();
   }
 
+  /**
+   * The key moves before its deadline, so no server commits for that. Its new owner meets the
+   * outage only later, but within the grace period of the move.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void idleHolderCanRenewIfAStallBeginsSoonAfterItsRootHasMoved(int serverIndex) {
+    ServerProcess server = script.cluster.getProcesses().get(serverIndex);
+    script.scheduler.scheduleMillis(400, () -> server.getNode().leaveCluster(() -> {}));
+    script.scheduler.scheduleMillis(
+        2_800,
+        () ->
+            KEYS.forEach(
+                key ->
+                    script
+                        .clients
+                        .createCall(GetLeaseRequest.newBuilder().setKey(key))
+                        .start(_ -> {})));
+
+    run.runIdleHolders(Outage.ROOT_WRITES, 15_000, List.of("key"));
+    script.clients.checkFinalHistory();
+  }
+
   @Test
   void holdersOfUnmovedKeysHaveTimeToLeaveACrashedServer() {
     var acquire = AcquireRequest.newBuilder().setTtlMs(1_000);
