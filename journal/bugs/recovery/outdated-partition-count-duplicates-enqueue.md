@@ -25,7 +25,7 @@ A server of 0.5.0 still uses the old mapping, so such a request can be applied t
 keys expired minutes late, and the idle cluster made about 1,000 writes a second. Only a bucket with a generation above 0 can meet outdated numbers, so only that raises its limit now.
 Any other confirms its limit with the catalog and maps the number to its first shards, as 0.5.0 does.
 
-Two cases stay open, both with numbers that the bucket never returned. At generation 0, such a request can be applied twice if a doubling between its attempts makes its number valid.
-In a restored or recovered bucket, it still raises the limit. The old bucket's limit is no bound, because a backup or a rollback can precede the growth, and a fixed bound would bring the duplicate back for real numbers.
+One case stays open, with numbers that the bucket never returned. At generation 0, such a request can be applied twice if a doubling between its attempts makes its number valid.
+In a restored or recovered bucket, [the cluster's size bounds the limit](made-up-number-reserves-all-shards.md).
 
 **Tests.** `OutdatedPartitionNumberTest`, of whose 10 cases 8 failed before. The tester's script now adds 20 messages. Those cases run on a restored bucket. `.madeUpNumbersReserveNoShardInABucketThatWasNeverRestored` fails with the first version.

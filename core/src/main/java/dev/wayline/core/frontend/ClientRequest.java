@@ -471,6 +471,10 @@ final class ClientRequest implements Cancellable {
     openWait.cancelWithReason(isPoll ? reason : Reason.CLIENT_REQUEST);
   }
 
+  boolean isDequeue() {
+    return request.hasDequeue();
+  }
+
   private int getTimeoutMillis() {
     return Math.min(requestedTimeoutMillis, waitMillis + Limits.ATTEMPT_TIMEOUT_MILLIS);
   }

@@ -4,6 +4,7 @@ import dev.wayline.api.Failures;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.FailureCode;
 import dev.wayline.api.v1.OwnerHint;
+import dev.wayline.api.v1.Response;
 import dev.wayline.core.catalog.QueueDirectory;
 import dev.wayline.core.catalog.QueueRoutes;
 import dev.wayline.core.cluster.placement.Owner;
@@ -33,6 +34,12 @@ final class PartitionCaller {
    * them.
    */
   private static final int MIGRATION_DIVISOR = 4;
+
+  /**
+   * Scans visit every reserved shard for good. A cluster gives each loop at most 5 by itself, so
+   * this admits the numbers from before a restore unless the cluster is now much smaller.
+   */
+  private static final int MAX_RESERVED_SHARDS_PER_LOOP = 8;
 
   private final QueueDirectory directory;
 
@@ -84,7 +91,7 @@ final class PartitionCaller {
    * Runs {@code onReserved} once {@link #isUsable} is true for {@code partitionCount}, or the count
    * is known to be made up. A request from before a restore can name shards beyond the bucket's
    * index limit. It must start there nevertheless, because its retry would, once a doubling has
-   * raised that limit.
+   * raised that limit. A request that needs too many shards for the cluster ends without effect.
    */
   static void reserveShards(
       ClientRequest clientRequest, QueueRoutes queue, int partitionCount, Runnable onReserved) {
@@ -99,12 +106,20 @@ final class PartitionCaller {
     }
     if (queue.format().getGeneration() == 0) {
       // Without a restore or a recovery, no valid number exceeds the catalog's present limit.
-      clientRequest
-          .getSender()
-          .sendCommand(
-              RootId.CATALOG,
-              ShardMap.createQuery().setTimeoutMs(clientRequest.getRemainingMillis()),
-              clientRequest.onSuccess(_ -> onReserved.run()));
+      confirmShardCounts(clientRequest, onReserved);
+      return;
+    }
+    if (indexLimit > MAX_RESERVED_SHARDS_PER_LOOP * clientRequest.getSender().getLoopCount()) {
+      // The limit never falls, so no earlier attempt was applied beyond the present one.
+      confirmShardCounts(
+          clientRequest,
+          () -> {
+            if (isUsable(clientRequest, queue, partitionCount)) {
+              onReserved.run();
+            } else {
+              sendValidNumber(clientRequest, queue);
+            }
+          });
       return;
     }
     if (!clientRequest.getStorage().featureLevel().isActive(FeatureLevel.RELEASE_0_5)) {
@@ -126,6 +141,31 @@ final class PartitionCaller {
             update,
             clientRequest.onSuccess(
                 _ -> reserveShards(clientRequest, queue, partitionCount, onReserved)));
+  }
+
+  private static void confirmShardCounts(ClientRequest clientRequest, Runnable onConfirmed) {
+    clientRequest
+        .getSender()
+        .sendCommand(
+            RootId.CATALOG,
+            ShardMap.createQuery().setTimeoutMs(clientRequest.getRemainingMillis()),
+            clientRequest.onSuccess(_ -> onConfirmed.run()));
+  }
+
+  /** Ends a request with the partition or the count that its client should use from now on. */
+  private static void sendValidNumber(ClientRequest clientRequest, QueueRoutes queue) {
+    if (clientRequest.isDequeue()) {
+      clientRequest.sendResponse(
+          Response.newBuilder()
+              .setDequeue(DequeueResponse.newBuilder().setHintPartition(queue.toPublicNumber(0))));
+      return;
+    }
+    String message =
+        "The partition or partition_count needs more shards than this cluster can use; add servers and retry, or send a new request with this failure's partition_count";
+    clientRequest.sendFailure(
+        Failures.create(FailureCode.OVERLOADED, message).toBuilder()
+            .setPartitionCount(queue.getPublicCount())
+            .build());
   }
 
   /** Returns whether the roots of the first {@code partitionCount} partitions may be used. */

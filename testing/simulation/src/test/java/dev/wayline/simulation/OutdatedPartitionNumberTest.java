@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wayline.api.GrownCounts;
 import dev.wayline.api.v1.DequeueResponse;
 import dev.wayline.api.v1.EnqueueRequest;
+import dev.wayline.api.v1.Failure;
 import dev.wayline.api.v1.Request;
 import dev.wayline.api.v1.Response;
 import dev.wayline.core.objectstore.Digests;
@@ -67,6 +68,28 @@ final class OutdatedPartitionNumberTest {
     long readyCount = script.getStatistics().getReadyCount();
 
     KnownIssue.expectFailure(() -> assertThat(readyCount).isEqualTo(REQUEST_COUNT));
+  }
+
+  @Test
+  void numbersBeyondWhatTheClusterCanUseReserveNoShard() {
+    script.enqueueMessage("");
+    int shardCount = ShardMap.MAX_SHARD_COUNT;
+    for (EnqueueRequest.Builder enqueue :
+        List.of(
+            EnqueueRequest.newBuilder().setPartitionCount(GrownCounts.encodeCount(shardCount)),
+            EnqueueRequest.newBuilder().setPartition(getShardNumber(shardCount - 1)))) {
+      enqueue.setQueue(QUEUE).addMessagesBuilder();
+      Failure failure =
+          script.sendUnrecorded(Request.newBuilder().setEnqueue(enqueue)).getFailure();
+      assertThat(failure.getOutcome()).isEqualTo("not_applied");
+      assertThat(failure.getPartitionCount()).isOne();
+    }
+
+    assertThat(dequeueFromShard(shardCount - 1)).containsExactly(0, true);
+
+    assertThat(script.getStatistics().getReadyCount()).isOne();
+    assertThat(script.cluster.getBucket().getShards().getCounts().getIndexLimit())
+        .isEqualTo(BASE_COUNT);
   }
 
   @Test
