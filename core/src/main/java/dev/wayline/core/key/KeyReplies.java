@@ -193,7 +193,7 @@ public final class KeyReplies {
       return;
     }
     root.getEffects()
-        .readPayload(
+        .readKeyState(
             entry.getPayload(),
             data -> onState.accept(describeState(key).setData(data).build()),
             failure -> {

@@ -24,6 +24,7 @@ public final class PayloadReader {
 
   private final StoreClient store;
   private final ObjectCache cache;
+  private final ReadAheadBudget budget;
   private final Map<Fetch, List<Read>> pendingReads = new HashMap<>();
 
   /** How much of a payload's object to fetch after a cache miss. */
@@ -33,10 +34,21 @@ public final class PayloadReader {
     /**
      * The whole object if it is small and evicts nothing, since a request costs more than bytes.
      */
-    ADAPTIVE
+    ADAPTIVE,
+    /** As {@link #ADAPTIVE}, within a {@link ReadAheadBudget}. For payloads in no useful order. */
+    PACED
   }
 
-  private record Fetch(long nonce, @Nullable Range range) {}
+  private record Fetch(long nonce, @Nullable Range range) {
+    static Fetch ofObject(Payload payload) {
+      return new Fetch(payload.getObject().getNonce(), null);
+    }
+
+    static Fetch ofRange(Payload payload) {
+      return new Fetch(
+          payload.getObject().getNonce(), new Range(payload.getOffset(), payload.getLength()));
+    }
+  }
 
   private record Read(
       RootId root, Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {}
@@ -44,6 +56,7 @@ public final class PayloadReader {
   PayloadReader(StoreClient store, long cacheBytes) {
     this.store = store;
     this.cache = new ObjectCache(cacheBytes);
+    this.budget = new ReadAheadBudget(store.loop.getMonotonicMillis());
   }
 
   public void readPayload(
@@ -67,10 +80,7 @@ public final class PayloadReader {
       return;
     }
     Read read = new Read(root, payload, onData, onFailure);
-    if (extent == Extent.OBJECT
-        || (extent == Extent.ADAPTIVE
-            && payload.getObject().getSize() <= MAX_READ_AHEAD_BYTES
-            && cache.hasFreeSpace())) {
+    if (selectWholeObject(payload, extent)) {
       fetchObject(read);
     } else {
       fetchRange(read);
@@ -90,9 +100,24 @@ public final class PayloadReader {
     cache.removeObject(object.getNonce());
   }
 
+  private boolean selectWholeObject(Payload payload, Extent extent) {
+    int objectBytes = payload.getObject().getSize();
+    boolean isCacheable = objectBytes <= MAX_READ_AHEAD_BYTES && cache.hasFreeSpace();
+    return switch (extent) {
+      case RANGE -> false;
+      case OBJECT -> true;
+      case ADAPTIVE -> isCacheable;
+      case PACED ->
+          isCacheable
+              && !pendingReads.containsKey(Fetch.ofRange(payload))
+              && (pendingReads.containsKey(Fetch.ofObject(payload))
+                  || budget.tryAcquireObject(objectBytes, store.loop.getMonotonicMillis()));
+    };
+  }
+
   private void fetchObject(Read first) {
     DataObject object = first.payload.getObject();
-    Fetch fetch = new Fetch(object.getNonce(), null);
+    Fetch fetch = Fetch.ofObject(first.payload);
     if (tryJoinFetch(fetch, first)) {
       return;
     }
@@ -129,9 +154,7 @@ public final class PayloadReader {
 
   private void fetchRange(Read first) {
     Payload payload = first.payload;
-    Fetch fetch =
-        new Fetch(
-            payload.getObject().getNonce(), new Range(payload.getOffset(), payload.getLength()));
+    Fetch fetch = Fetch.ofRange(payload);
     if (tryJoinFetch(fetch, first)) {
       return;
     }

@@ -56,6 +56,8 @@ public final class Effects {
     void expectRelease(String key);
 
     void readPayload(Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure);
+
+    void readKeyState(Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure);
   }
 
   Effects(Host root, TaskScope scope, CommandSender sender, RelayLinks relayLinks) {
@@ -220,6 +222,12 @@ public final class Effects {
   public void readPayload(
       Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
     root.readPayload(payload, onData, onFailure);
+  }
+
+  /** See {@link Root#readKeyState}. */
+  public void readKeyState(
+      Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
+    root.readKeyState(payload, onData, onFailure);
   }
 
   /** Reads as much of the payload's object as {@code extent} says. */

@@ -366,12 +366,24 @@ public final class Root implements RootView, Effects.Host {
   @Override
   public void readPayload(
       Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
+    readPayload(payload, Extent.ADAPTIVE, onData, onFailure);
+  }
+
+  /** As {@link #readPayload}, for a key's state. In a shard, its neighbors are unrelated keys. */
+  @Override
+  public void readKeyState(
+      Payload payload, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
+    readPayload(payload, getId().isSingleKey() ? Extent.ADAPTIVE : Extent.PACED, onData, onFailure);
+  }
+
+  private void readPayload(
+      Payload payload, Extent extent, Consumer<ByteString> onData, Consumer<Failure> onFailure) {
     Consumer<Failure> onReadFailure =
         failure -> {
           checkVersion();
           onFailure.accept(failure);
         };
-    content.readPayload(payload, Extent.ADAPTIVE, onData, onReadFailure);
+    content.readPayload(payload, extent, onData, onReadFailure);
   }
 
   /** A stale version can reference deleted objects, and only a commit reveals that it is stale. */

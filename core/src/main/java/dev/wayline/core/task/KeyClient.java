@@ -139,7 +139,7 @@ public final class KeyClient {
         root,
         rowKey,
         name,
-        key -> root.readPayload(key.getEntry().getPayload(), _ -> onDone.run(), _ -> onDone.run()),
+        key -> root.readKeyState(key.getEntry().getPayload(), _ -> onDone.run(), _ -> onDone.run()),
         _ -> onDone.run());
   }
 
