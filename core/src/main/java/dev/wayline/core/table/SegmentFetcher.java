@@ -29,10 +29,20 @@ final class SegmentFetcher {
   private final RootId root;
   private final Storage storage;
   private final TaskScope scope;
-  private final Map<Address, List<Reader>> readersByAddress = new HashMap<>(0);
+  private final Map<Fetch, List<Reader>> readersByFetch = new HashMap<>(0);
 
-  /** A missing block, or the segment's index if {@code index} is null. */
-  record Miss(SegmentRef segment, @Nullable BlockIndex index, int block, int readAheadBytes) {
+  /**
+   * A missing block, or the segment's index if {@code index} is null.
+   *
+   * @param isAligned reads the aligned range of {@code readAheadBytes} around the block, instead of
+   *     the blocks after it, so that the ranges of concurrent lookups do not overlap
+   */
+  record Miss(
+      SegmentRef segment,
+      @Nullable BlockIndex index,
+      int block,
+      int readAheadBytes,
+      boolean isAligned) {
     Address getAddress() {
       return index == null ? Address.ofIndex(segment) : Address.of(segment, index.getOffset(block));
     }
@@ -44,6 +54,9 @@ final class SegmentFetcher {
       this(new HashMap<>(), new HashMap<>());
     }
   }
+
+  /** A read in flight. No block of an aligned one is required, since its readers differ in that. */
+  private record Fetch(Address start, boolean isAligned) {}
 
   private record Reader(Consumer<Parts> onParts, Consumer<Failure> onFailure) {}
 
@@ -60,13 +73,35 @@ final class SegmentFetcher {
   }
 
   void fetchParts(Miss miss, Consumer<Parts> onParts, Consumer<Failure> onFailure) {
-    Address address = miss.getAddress();
-    List<Reader> readers = readersByAddress.computeIfAbsent(address, _ -> new ArrayList<>());
+    if (!miss.isAligned) {
+      fetchRange(miss, onParts, onFailure);
+      return;
+    }
+    fetchRange(
+        miss,
+        parts -> {
+          if (parts.blocks.containsKey(miss.getAddress())) {
+            onParts.accept(parts);
+          } else {
+            // The block was damaged. Its own read repeats until that proves to be in the store.
+            fetchRange(
+                new Miss(miss.segment, miss.index, miss.block, 0, false), onParts, onFailure);
+          }
+        },
+        onFailure);
+  }
+
+  private void fetchRange(Miss miss, Consumer<Parts> onParts, Consumer<Failure> onFailure) {
+    Range range = selectRange(miss);
+    Fetch fetch =
+        new Fetch(
+            miss.isAligned ? Address.of(miss.segment, (int) range.offset()) : miss.getAddress(),
+            miss.isAligned);
+    List<Reader> readers = readersByFetch.computeIfAbsent(fetch, _ -> new ArrayList<>());
     readers.add(new Reader(scope.guardCallback(onParts), scope.guardCallback(onFailure)));
     if (readers.size() > 1) {
       return;
     }
-    Range range = selectRange(miss);
     storage.counters().incrementCounter(Counter.SEGMENT_READS);
     storage
         .store()
@@ -80,15 +115,15 @@ final class SegmentFetcher {
                     miss.index,
                     range,
                     data,
-                    block -> miss.index != null && block == miss.block),
+                    block -> miss.index != null && !miss.isAligned && block == miss.block),
             parts -> {
-              readersByAddress.remove(address);
+              readersByFetch.remove(fetch);
               parts.indexes.forEach(cache.indexes::put);
               parts.blocks.forEach(cache.blocks::put);
               readers.forEach(reader -> reader.onParts.accept(parts));
             },
             failure -> {
-              readersByAddress.remove(address);
+              readersByFetch.remove(fetch);
               readers.forEach(reader -> reader.onFailure.accept(failure));
             });
   }
@@ -101,12 +136,19 @@ final class SegmentFetcher {
           miss.segment.getBlockBytes() <= miss.readAheadBytes ? miss.segment.getBlockBytes() : 0;
       return new Range(location.getOffset() - blockBytes, location.getLength() + blockBytes);
     }
-    int offset = index.getOffset(miss.block);
+    int minOffset = index.getOffset(miss.block);
+    if (miss.isAligned) {
+      minOffset -= (minOffset - index.getOffset(0)) % miss.readAheadBytes;
+    }
+    int start = miss.block;
+    while (start > 0 && index.getOffset(start - 1) >= minOffset) {
+      start--;
+    }
     int end = miss.block + 1;
-    while (end < index.getBlockCount() && index.getOffset(end) - offset < miss.readAheadBytes) {
+    while (end < index.getBlockCount() && index.getOffset(end) - minOffset < miss.readAheadBytes) {
       end++;
     }
-    return new Range(offset, index.getOffset(end) - offset);
+    return new Range(index.getOffset(start), index.getOffset(end) - index.getOffset(start));
   }
 
   /**

@@ -154,7 +154,8 @@ public final class TreeReader {
     int blockNumber = index.findBlock(key);
     Block block =
         blockNumber < index.getBlockCount()
-            ? getBlock(segment, index, blockNumber, readAheadBytes)
+            ? getBlock(
+                segment, index, blockNumber, readAheadBytes, /* isAligned= */ readAheadBytes > 0)
             : null;
     Row row = block == null ? null : block.getRow(block.findCeiling(key));
     return row != null && row.getKey().equals(key) ? row : null;
@@ -169,18 +170,18 @@ public final class TreeReader {
     }
     index = index == null && fetched != null ? fetched.indexes().get(address) : index;
     if (index == null) {
-      misses.add(new Miss(segment, null, 0, readAheadBytes));
+      misses.add(new Miss(segment, null, 0, readAheadBytes, /* isAligned= */ false));
     }
     return index;
   }
 
   private @Nullable Block getBlock(
-      SegmentRef segment, BlockIndex index, int number, int readAheadBytes) {
+      SegmentRef segment, BlockIndex index, int number, int readAheadBytes, boolean isAligned) {
     Address address = Address.of(segment, index.getOffset(number));
     Block block = fetcher.cache.blocks.get(address);
     block = block == null && fetched != null ? fetched.blocks().get(address) : block;
     if (block == null) {
-      misses.add(new Miss(segment, index, number, readAheadBytes));
+      misses.add(new Miss(segment, index, number, readAheadBytes, isAligned));
     }
     return block;
   }
@@ -222,7 +223,8 @@ public final class TreeReader {
         }
         nextBlockNumber = Math.max(nextBlockNumber, index.findBlock(start));
         if (nextBlockNumber < index.getBlockCount()) {
-          return getBlock(segment, index, nextBlockNumber++, readAheadBytes);
+          return getBlock(
+              segment, index, nextBlockNumber++, readAheadBytes, /* isAligned= */ false);
         }
       }
       return null;

@@ -131,6 +131,31 @@ class RootContentTest {
   }
 
   @Test
+  void concurrentLookupsReadEachBlockOnce() {
+    storage = store.createStorage(16 << 10, new CoreLimits(64 << 20, 256, 64 << 10, 1, 1));
+    blockCacheBytes = 16 << 20;
+    loadVersion(RootVersion.getDefaultInstance());
+    ByteString data = ByteString.copyFromUtf8("x");
+    for (int index = 0; index < 2000; index++) {
+      replacePaged(RowKind.KEY.toKey().withInt(index), data);
+    }
+    compactor.startFlush();
+    store.runForMillis(1000);
+    loadVersion(commitVersion());
+
+    for (int index = 0; index < 2000; index++) {
+      replacePaged(RowKind.KEY.toKey().withInt(index), null);
+    }
+    store.runForMillis(1000);
+
+    assertThat(expectedPaged).isEmpty();
+    long storedBytes = objects.values().stream().mapToInt(ByteString::size).sum();
+    assertThat(storage.counters().getTotal(Counter.STORE_READ_BYTES))
+        .isBetween(storedBytes / 2, storedBytes);
+    assertThat(storage.counters().getTotal(Counter.STORE_READS)).isLessThan(10);
+  }
+
+  @Test
   void unavailableObjectsDoNotStopTheEvacuationOfOthers() {
     storage = store.createStorage(16 << 10, new CoreLimits(64 << 20, 1024, 16 << 10, 1, 1));
     blockCacheBytes = 16 << 20;
