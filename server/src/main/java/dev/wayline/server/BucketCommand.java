@@ -94,7 +94,7 @@ abstract class BucketCommand implements Callable<Integer> {
         case ProbeResult.Safe safe -> checkRisks(safe.risks());
       }
     }
-    ServerRunner.checkRouting(stores, loop);
+    ServerRunner.checkRouting(ServerRunner.startRoutingCheck(stores, loop));
     return store;
   }
 }

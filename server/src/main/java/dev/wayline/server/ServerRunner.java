@@ -78,6 +78,7 @@ record ServerRunner(
     // First, so that nothing is written to a mistyped prefix.
     Format format =
         formatOptions.readFormat(loops.getFirstLoop(), loops.getFirstResources().store());
+    RoutingCheck routingCheck = startRoutingCheck(stores, loops.getFirstLoop());
     ProbeResult probe = probeUntilReachable(loops.getFirstResources());
     if (probe instanceof ProbeResult.Unsafe(String reason)) {
       LOGGER.error("The store is not safe to use: {}", reason);
@@ -86,7 +87,7 @@ record ServerRunner(
     ProbeResult.Safe safe = (ProbeResult.Safe) probe;
     // Only `wayline init` creates a bucket, and refuses these.
     safe.risks().forEach(risk -> LOGGER.warn("The store is at risk: {}", risk.getDescription()));
-    checkRouting(stores, loops.getFirstLoop());
+    checkRouting(routingCheck);
     NodeConfig nodeConfig = createNodeConfig.apply(format, safe.hasMd5Tags());
     Executor stateWriter =
         Executors.newSingleThreadExecutor(
@@ -106,10 +107,13 @@ record ServerRunner(
         loops.createServer(nodeConfig, localState, warmUp, connectionPermits), nodeConfig);
   }
 
-  static void checkRouting(StoreFactory stores, NettyLoop loop)
+  static RoutingCheck startRoutingCheck(StoreFactory stores, NettyLoop loop) {
+    return new RoutingCheck(stores.createEndpointStores(loop.getEventLoop()));
+  }
+
+  static void checkRouting(RoutingCheck check)
       throws InterruptedException, UnusableBucketException {
-    Optional<String> mismatch =
-        RoutingCheck.findMismatch(stores.createEndpointStores(loop.getEventLoop()));
+    Optional<String> mismatch = check.findMismatch();
     if (mismatch.isPresent()) {
       throw new UnusableBucketException(mismatch.get());
     }

@@ -51,21 +51,38 @@ public final class RoutingCheck {
   /** The texts have no checksum, so only identical reads show that they arrived intact. */
   private static final int REQUIRED_READ_COUNT = 3;
 
-  private RoutingCheck() {}
+  private final List<StoredText> idTexts;
+  private final List<StoredText> routingTexts;
+
+  /** One endpoint's object {@code name}, and its first reads, which usually suffice. */
+  private record StoredText(
+      FutureStore store, String name, List<CompletableFuture<GetResult>> reads) {}
+
+  /** Starts to read {@code endpoints}. It writes nothing, so they need not be proved safe yet. */
+  public RoutingCheck(List<FutureStore> endpoints) {
+    idTexts = endpoints.stream().map(endpoint -> startReads(endpoint, ID_NAME)).toList();
+    routingTexts = endpoints.stream().map(endpoint -> startReads(endpoint, ROUTING_NAME)).toList();
+  }
 
   /**
-   * Returns the reason why the server must not use {@code endpoints}, if there is one. Blocks until
+   * Returns the reason why the server must not use the endpoints, if there is one. Blocks until
    * each of them has answered; do not call it on an event loop.
    */
-  public static Optional<String> findMismatch(List<FutureStore> endpoints)
-      throws InterruptedException {
-    List<String> ids = getOrCreateTexts(endpoints, ID_NAME, () -> UUID.randomUUID().toString());
+  public Optional<String> findMismatch() throws InterruptedException {
+    List<String> ids = getOrCreateTexts(idTexts, () -> UUID.randomUUID().toString());
     String expectedRouting = formatRouting(ids);
-    List<String> routings = getOrCreateTexts(endpoints, ROUTING_NAME, () -> expectedRouting);
+    List<String> routings = getOrCreateTexts(routingTexts, () -> expectedRouting);
     return IntStream.range(0, routings.size())
         .filter(index -> !routings.get(index).equals(expectedRouting))
         .mapToObj(index -> describeMismatch(index, routings.get(index)))
         .findFirst();
+  }
+
+  private static StoredText startReads(FutureStore store, String name) {
+    return new StoredText(
+        store,
+        name,
+        Stream.generate(() -> store.get(name, null)).limit(REQUIRED_READ_COUNT).toList());
   }
 
   private static String formatRouting(List<String> ids) {
@@ -87,27 +104,24 @@ public final class RoutingCheck {
   }
 
   /** Runs in parallel, so that the start-up time does not grow with the number of endpoints. */
-  private static List<String> getOrCreateTexts(
-      List<FutureStore> endpoints, String name, Supplier<String> proposeText)
+  private static List<String> getOrCreateTexts(List<StoredText> texts, Supplier<String> proposeText)
       throws InterruptedException {
     List<Callable<String>> tasks = new ArrayList<>();
-    for (FutureStore endpoint : endpoints) {
-      tasks.add(() -> getOrCreateText(endpoint, name, proposeText.get()));
+    for (StoredText text : texts) {
+      tasks.add(() -> getOrCreateText(text, proposeText.get()));
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return executor.invokeAll(tasks).stream().map(Future::resultNow).toList();
     }
   }
 
-  /**
-   * Concurrent reads usually suffice. A read that finds nothing proves nothing, so a write follows.
-   */
-  private static String getOrCreateText(FutureStore store, String name, String proposedText)
+  /** A read that finds nothing proves nothing, so a write follows. */
+  private static String getOrCreateText(StoredText text, String proposedText)
       throws InterruptedException {
-    List<CompletableFuture<GetResult>> reads =
-        Stream.generate(() -> store.get(name, null)).limit(REQUIRED_READ_COUNT).toList();
-    if (reads.getFirst().join() instanceof Found first
-        && reads.stream().allMatch(read -> read.join().equals(first))) {
+    FutureStore store = text.store;
+    String name = text.name;
+    if (text.reads.getFirst().join() instanceof Found first
+        && text.reads.stream().allMatch(read -> read.join().equals(first))) {
       return first.body().toStringUtf8();
     }
     boolean exists = false;

@@ -157,7 +157,7 @@ final class RoutingCheckTest {
 
   private Optional<String> findMismatch(String list) {
     try (TestClient client = openClient(list)) {
-      return RoutingCheck.findMismatch(client.factory.createEndpointStores(client.loop));
+      return new RoutingCheck(client.factory.createEndpointStores(client.loop)).findMismatch();
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }
