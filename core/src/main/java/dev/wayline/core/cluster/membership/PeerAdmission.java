@@ -24,14 +24,16 @@ final class PeerAdmission {
 
   private final Storage storage;
   private final Member self;
+  private final Runnable onAdmitted;
   private final SequencedSet<Long> admittedProcessIds = new LinkedHashSet<>();
   private final Set<Long> pendingProcessIds = new HashSet<>();
   private boolean isPublishing;
   private boolean hasEverPublished;
 
-  PeerAdmission(Storage storage, Member self) {
+  PeerAdmission(Storage storage, Member self, Runnable onAdmitted) {
     this.storage = storage;
     this.self = self;
+    this.onAdmitted = onAdmitted;
   }
 
   boolean hasEverPublished() {
@@ -84,6 +86,7 @@ final class PeerAdmission {
               pendingProcessIds.remove(processId);
               if (result instanceof Found) {
                 admittedProcessIds.add(processId);
+                onAdmitted.run();
               }
               if (admittedProcessIds.size() > MAX_PROCESS_COUNT) {
                 admittedProcessIds.removeFirst();
