@@ -75,7 +75,7 @@ final class HeartbeatExchange {
     this.bucketId = bucketId;
     this.transport = transport;
     this.probes = probes;
-    this.admission = new PeerAdmission(storage, self, this::resumeHandshakes);
+    this.admission = new PeerAdmission(storage, self);
     this.listener = listener;
   }
 
@@ -239,14 +239,6 @@ final class HeartbeatExchange {
     if (!address.equals(self.getAddress())) {
       peers.computeIfAbsent(address, _ -> new Peer(address, storage.stalls()));
     }
-  }
-
-  /** An admission may have ended the refusals, so the next attempt does not wait for a tick. */
-  private void resumeHandshakes() {
-    peers.values().stream()
-        .filter(Peer::isHandshakePending)
-        .toList()
-        .forEach(this::sendHeartbeatUnlessPending);
   }
 
   private void sendHeartbeatUnlessPending(Peer peer) {

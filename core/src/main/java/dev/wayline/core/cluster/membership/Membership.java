@@ -289,18 +289,16 @@ public final class Membership {
       return;
     }
     startupTickCount += storeMonitor.getStatus() == StoreStatus.SILENT ? 0 : 1;
+    boolean isPrepared =
+        registry.isRegistered() && clockRecorder.isLoaded() && heartbeats.isPublished();
     if (phase == Phase.REGISTERING
-        && (isPrepared() || startupTickCount > MAX_REGISTRATION_TICK_COUNT)) {
+        && (isPrepared || startupTickCount > MAX_REGISTRATION_TICK_COUNT)) {
       phase = Phase.DISCOVERING;
     } else if (phase == Phase.DISCOVERING
         && (startupTickCount > MAX_STARTUP_TICK_COUNT
             || peers.stream().noneMatch(Peer::isHandshakePending))) {
       startServing();
     }
-  }
-
-  private boolean isPrepared() {
-    return registry.isRegistered() && clockRecorder.isLoaded() && heartbeats.isPublished();
   }
 
   private void startServing() {
@@ -459,10 +457,10 @@ public final class Membership {
       if (heartbeat.getViewNumber() != previous.getViewNumber()) {
         listener.onPeerViewChange();
       }
-      if ((phase == Phase.DISCOVERING
-              || (phase == Phase.REGISTERING && tickCount > 0 && isPrepared()))
+      if (phase == Phase.DISCOVERING
+          && peer.isOwning()
           && peers.stream().allMatch(Peer::isReachable)) {
-        // Until the next tick, calls would wait, or a peer would load this server's roots too.
+        // Until the next tick, a peer that has just started would load this server's roots too.
         startServing();
         weights.countTick(latencyMonitor.getHealth(), listOwningPeers());
         reportHealth();

@@ -24,16 +24,14 @@ final class PeerAdmission {
 
   private final Storage storage;
   private final Member self;
-  private final Runnable onAdmitted;
   private final SequencedSet<Long> admittedProcessIds = new LinkedHashSet<>();
   private final Set<Long> pendingProcessIds = new HashSet<>();
   private boolean isPublishing;
   private boolean hasEverPublished;
 
-  PeerAdmission(Storage storage, Member self, Runnable onAdmitted) {
+  PeerAdmission(Storage storage, Member self) {
     this.storage = storage;
     this.self = self;
-    this.onAdmitted = onAdmitted;
   }
 
   boolean hasEverPublished() {
@@ -86,7 +84,6 @@ final class PeerAdmission {
               pendingProcessIds.remove(processId);
               if (result instanceof Found) {
                 admittedProcessIds.add(processId);
-                onAdmitted.run();
               }
               if (admittedProcessIds.size() > MAX_PROCESS_COUNT) {
                 admittedProcessIds.removeFirst();
