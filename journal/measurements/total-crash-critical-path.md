@@ -27,8 +27,8 @@ one crash, and 3% of the keys preloaded. `objects` recovered after 21.1 s (1.8% 
 | 11 to 16 | 3,000 to 9,000 cycles/s | 10,700 to 13,500 cycles/s, the workers' maximum |
 | 16 to 21 | 8,700 to 12,000 cycles/s | |
 
-The servers use 11 to 12 of their 12 cores from second 5: until second 11 in `packed`, and to the end of the run in `objects`. The compilers take about 30% of that, and a quarter of the loops' samples are in the interpreter until second 9.
-The loops' profile is as flat as when they are warm; no part of a load exceeds 12% in its first 2 s, or 3% later.
+The servers use 10 to 12 of their 12 cores from second 5: until second 11 in `packed`, and to the end of the run in `objects`. The compilers take about 30% of that, and a quarter of the loops' samples are in the interpreter until second 9.
+The loops' profile is as flat as when they are warm; the loads of roots take about 12% of the samples in the first 2 s of service.
 
 Two kinds of work are specific to these seconds. Clients retry 10,000 to 25,000 calls a second until second 11, and do not route a retry, so the servers forward 10,000 to 20,000 commands a second, against about 2,000 later.
 
@@ -43,5 +43,5 @@ Two kinds of work are specific to these seconds. Clients retry 10,000 to 25,000 
 Not tried:
 
 - **The probe or the registration during the wait for an alarm,** worth 0.5 s each. The first writes markers and the format to a store that is not proved safe. The second writes the member list of a bucket that may be under recovery.
-- **A warm-up during the start's 2.4 s,** in which the loops are idle about half of the time. Its private servers need as long for their own start.
+- **A warm-up during the start's 2.4 s,** in which the servers leave about a third of the CPU time idle. Its private servers need as long for their own start.
 - **A shorter warm-up for one restarted server.** The optimizing compiler still took a whole core 25 s after the crash, so 15 s are already too few.
