@@ -131,13 +131,17 @@ final class ClusterResizingTest {
 
   /** The slots precede a doubling and follow a halving, so this also waits for the moves. */
   private void awaitShardCount(int expectedCount, int totalMoveCount) {
-    for (int second = 0; second < 400 && countSlots() != expectedCount; second++) {
+    // Each sample may come from another server, which learns of the count a moment later.
+    int slotCount = countSlots();
+    for (int second = 0; second < 400 && slotCount != expectedCount; second++) {
       script.scheduler.runForMillis(1_000);
+      slotCount = countSlots();
     }
-    assertThat(countSlots()).isEqualTo(expectedCount);
+    assertThat(slotCount).isEqualTo(expectedCount);
     script.measureMillisUntil(
         () -> script.cluster.sumCounter(Counter.STARTED_KEY_MOVES) >= totalMoveCount);
     script.scheduler.runForMillis(10_000);
+    assertThat(countSlots()).isEqualTo(expectedCount);
   }
 
   private int countSlots() {
