@@ -319,6 +319,11 @@ final class Dispatcher {
     while (usedIndex < endpoints.size() && !endpoints.get(usedIndex).isInUse(nowNanos)) {
       usedIndex++;
     }
+    if (usedIndex < lastUsedIndex
+        && concurrency.getPeakCount() < ConcurrencyMeter.MIN_BUSY_CALL_COUNT
+        && !router.isActive()) {
+      endpoints.get(lastUsedIndex).skipIdleTimeout(nowNanos);
+    }
     if (usedIndex < endpoints.size()) {
       lastUsedIndex = usedIndex;
     }
@@ -382,7 +387,9 @@ final class Dispatcher {
     if (connections.stream().noneMatch(Connection::isReady) && hasUnsuspectedEndpoint()) {
       return;
     }
-    int neededCount = 2;
+    int peakCount = concurrency.getPeakCount();
+    int neededCount =
+        peakCount >= ConcurrencyMeter.MIN_BUSY_CALL_COUNT ? 2 : Math.min(1, peakCount);
     for (int index = 0; index < endpoints.size() && neededCount > 0; index++) {
       Endpoint endpoint = endpoints.get(index);
       if (endpoint.isReconnectionDeferred(nowNanos) && !isClusterCold(nowNanos)) {
