@@ -22,11 +22,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandle;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoEvent;
-import io.netty.channel.epoll.EpollIoOps;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -127,10 +124,6 @@ final class Listener extends ChannelInitializer<Channel> {
     channel.pipeline().addFirst(BulkInputDetector.INSTANCE);
     channel.pipeline().addLast(createHandler.apply(connection));
     channel.config().setAutoRead(true);
-    // The ClientHello has usually arrived, and a saturated loop's next poll is 50 ms away.
-    if (config.security().tls() != null && channel.unsafe() instanceof IoHandle handle) {
-      handle.handle(null, (EpollIoEvent) () -> EpollIoOps.EPOLLIN);
-    }
   }
 
   private static void configureSocket(ChannelConfig socket) {

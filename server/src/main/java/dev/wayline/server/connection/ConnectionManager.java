@@ -36,7 +36,7 @@ public final class ConnectionManager {
    * The loop's other connections wait for these: 0.3 ms for each resumed one, and 1 ms for a full
    * one. 64 made clients suspect a busy loop, and 16 limited it to 250 handshakes a second.
    */
-  private static final int HANDSHAKES_PER_ITERATION = 128;
+  private static final int HANDSHAKES_PER_ITERATION = 32;
 
   /** Several times what one connection can hold. */
   private static final long MIN_INPUT_BUDGET_BYTES = 1 << 20;
