@@ -1,7 +1,7 @@
 # The connections of a failover
 
 - Date: 2027-01-10
-- Summary: Standby connections gain nothing while the survivors have CPU time. A call after 2 s of silence now pings at once, and a paused server no longer delays the next failover.
+- Summary: Neither standby connections nor faster handshakes shorten a failover, which waits for the takeover and for CPU time. An earlier ping and a shorter failure timeout remove two delays, but no measured recovery time.
 
 ## Problem
 
@@ -48,7 +48,7 @@ The survivors accepted one connection for each client of the lost server (5,073 
 
 | Change | Its own gain |
 |---|---|
-| A stall of over 5 s doubles its server's failure timeout for 5 s, and not for 60 s. The workload isolates a server 20 s after a pause, so one survivor always took over late | On the virtual clock, a server that was paused replaces a silent peer within 0.8 s, in place of 1.6 s. `MembershipTest` fails without it |
+| A stall of over 5 s doubles its server's failure timeout for 5 s, and not for 60 s. The workload isolates a server 20 s after a pause, so one survivor always took over late | In two faults on real servers, the survivor that had been paused took over 0.08 and 0.02 s after the other, in place of 0.71 and 0.74 s. `MembershipTest` fails without it |
 | A call on a connection that has been silent for 2 s pings at once, in its own packet. These are all the calls that find a paused server 2 s or more after it froze | See below |
 | No certificate compression, which Netty repeated for every client | 3.2% of a full handshake's samples, now none |
 | No look-up of a client certificate that the server did not request, which threw an exception | 0.6% of a full handshake's samples and 0.8% of a resumed one's, now none |
@@ -66,13 +66,49 @@ The early ping, in `objects` at 65% of the rate with 4% steal time. One run, wit
 **The recovery did not improve in that run,** because the saturated survivors kept exceeding the limit of about one slow call in 100 ms. The ping costs the server one more write for about a third of the cycles.
 It is only in the Java library. HTTP/1.1 has no ping, and Python still leaves a frozen server after 1 s at the earliest.
 
+All four changes against 542c5144, in `packed` at 70% of the rate with 0.2% steal time, in one run:
+
+| | Before | After |
+|---|---|---|
+| Recovery from a pause, an isolation and another pause, s | 2.9, 3.1, 2.4 | 3.4, 3.1, 2.5 |
+| Wait p99 of the 72 s, s | 2.48 | 2.21 |
+| Server ms a cycle | 0.836 | 0.857 |
+
+**So no gain in recovery is shown.** At this size two slow calls in 100 ms prolong it: only three started later than 2 s after the pause of 3.4 s. The early ping may cost up to 2% of the CPU time; two identical builds can differ by more.
+
 **A wrong first version** of the timeout judged a stall by the control loop's delay alone. A long pause is reported again in the next tick, as the lag of the loops, and that report would have counted as a short stall.
+
+## Tried and reverted
+
+**"Try a standby connection for every client".** It gained nothing in the first table, and a kill opened twice as many connections, since the standbys are replaced. It was not run with saturated survivors.
+At 20,000 descriptors only 40 to 55% of the clients could have one.
+
+**"Try starting handshakes sooner on a saturated loop".** A new connection waits for its server's loop five times before its first call is read. This change allowed 128 handshakes an iteration in place of 32, and read the ClientHello without a poll.
+`objects` at 65% of the rate, 1.4% steal time, one run with two pauses:
+
+| Mean ms, from 1 to 4 s after the pause | Without | With |
+|---|---|---|
+| From the accept to the connection's loop | 16, 6 | 24, 7 |
+| In the queue of handshakes | 154, 3 | 0, 0 |
+| Until the ClientHello is read | 71, 42 | 7, 1 |
+| Until the HTTP/2 preface | 71, 32 | 86, 46 |
+| Until the first ping | 84, 38 | 71, 32 |
+| The whole, at the client | 474, 156 | 237, 115 |
+| Slow calls that started after 2 s | 429, 19 | 560, 8 |
+| Recovery, s | 13.8, 5.1 | 13.9, 3.4 |
+
+The handshakes were up to twice as fast, but in the first pause the calls then waited longer instead. That does not pay for a call into Netty's internals. It may be worth 40 ms of a moved call's second once the survivors have CPU time to spare.
+
+## What stands in the way
+
+- **The takeover.** Blocked calls end about 1 s after the survivors have replaced a server, which leaves 0.2 s of the 2 s in a pause or an isolation.
+- **Compilation.** In a server's first failover its compilers worked for 0.8 to 1.4 s a second, and in the second one for 0.2 to 0.9 s. The four runs in `objects` recovered from the first pause in 7 to 14 s, and from the second in 3.4 to 6.5 s. The ahead-of-time cache was not used.
+- **Tasks that are delivered to a poll on a silent server** wait for up to 4.5 s, which counts toward the wait's p99. Their number was not measured.
 
 ## Not built
 
 | Option | Why not |
 |---|---|
-| Standby connections | No gain above, even for every client. At 20,000 descriptors only 40 to 55% of the clients could have one. Each failover also opened twice as many connections, since the standbys are replaced |
 | Fewer pings in an overload, where they take 5% of a survivor | A longer delay saves about a fifth of them (estimated), and slows the detection of a pause |
 | No search for OpenCensus in each new gRPC channel | 5% of a client's connection, but only through an internal API of gRPC |
 | Handshakes on a thread of their own | A survivor needs about a core for them, which one thread among the busy loops would not get |
