@@ -1,7 +1,7 @@
 # The connections of a failover
 
 - Date: 2027-01-10
-- Summary: Neither standby connections nor faster handshakes shorten a failover, which waits for the takeover and for CPU time. An earlier ping and a shorter failure timeout remove two delays, but no measured recovery time.
+- Summary: Neither standby connections nor faster handshakes shorten a failover, which waits for the takeover and for CPU time. A shorter failure timeout removes a delay, but no measured recovery time.
 
 ## Problem
 
@@ -49,7 +49,7 @@ The survivors accepted one connection for each client of the lost server (5,073 
 | Change | Its own gain |
 |---|---|
 | A stall of over 5 s doubles its server's failure timeout for 5 s, and not for 60 s. The workload isolates a server 20 s after a pause, so one survivor always took over late | In two faults on real servers, the survivor that had been paused took over 0.08 and 0.02 s after the other, in place of 0.71 and 0.74 s. `MembershipTest` fails without it |
-| A call on a connection that has been silent for 2 s pings at once, in its own packet. These are all the calls that find a paused server 2 s or more after it froze | See below |
+| A call on a connection that has been silent for 2 s pings at once, in its own packet. These are all the calls that find a paused server 2 s or more after it froze | See below; reverted |
 | No certificate compression, which Netty repeated for every client | 3.2% of a full handshake's samples, now none |
 | No look-up of a client certificate that the server did not request, which threw an exception | 0.6% of a full handshake's samples and 0.8% of a resumed one's, now none |
 
@@ -65,6 +65,7 @@ The early ping, in `objects` at 65% of the rate with 4% steal time. One run, wit
 
 **The recovery did not improve in that run,** because the saturated survivors kept exceeding the limit of about one slow call in 100 ms. The ping costs the server one more write for about a third of the cycles.
 It is only in the Java library. HTTP/1.1 has no ping, and Python still leaves a frozen server after 1 s at the earliest.
+**So "Ping at once with a call that follows a long silence" is reverted:** it spends CPU time, which is what the survivors lack, and only one library's workers would gain.
 
 All four changes against 542c5144, in `packed` at 70% of the rate with 0.2% steal time, in one run:
 

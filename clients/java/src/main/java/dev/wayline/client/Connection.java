@@ -192,10 +192,6 @@ final class Connection {
       reserveBatch(framedBytes).addRequests(request);
     }
     if (!call.mayWait()) {
-      // The load generator's HTTP transport has no pings.
-      if (dispatcher.options.channelFactory == null) {
-        silence.pingIfLongSilent();
-      }
       silence.expectResponse();
     }
   }

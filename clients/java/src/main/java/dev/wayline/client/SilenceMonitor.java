@@ -16,11 +16,6 @@ final class SilenceMonitor {
   /** Most calls end sooner, and so cost no ping. */
   private static final long MIN_PING_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
-  /**
-   * A server may have frozen at any time in a silence this long, so the next call pings at once.
-   */
-  private static final long LONG_SILENCE_NANOS = MILLISECONDS.toNanos(2000);
-
   /** Outlasts a busy server's garbage collection. */
   private static final long MIN_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
@@ -33,7 +28,6 @@ final class SilenceMonitor {
   private long pingDelayNanos = MIN_PING_DELAY_NANOS;
   private long pingTimeoutNanos = MIN_PING_TIMEOUT_NANOS;
   private long pingSentNanos;
-  private long lastActivityNanos = System.nanoTime();
   private boolean hasOpenPing;
   private boolean isSilent;
 
@@ -51,13 +45,6 @@ final class SilenceMonitor {
   void expectResponse() {
     if (timer == null) {
       timer = loop.schedule(this::startPing, pingDelayNanos, NANOSECONDS);
-    }
-  }
-
-  /** Call this with such a request, whose packet the ping then shares. */
-  void pingIfLongSilent() {
-    if (System.nanoTime() - lastActivityNanos >= LONG_SILENCE_NANOS) {
-      startPing();
     }
   }
 
@@ -86,9 +73,8 @@ final class SilenceMonitor {
 
   /** The timeout follows the answers, so that a busy or distant server is rarely suspected. */
   void recordActivity() {
-    lastActivityNanos = System.nanoTime();
     if (hasOpenPing) {
-      long delayNanos = lastActivityNanos - pingSentNanos;
+      long delayNanos = System.nanoTime() - pingSentNanos;
       pingTimeoutNanos =
           Math.max(MIN_PING_TIMEOUT_NANOS, Math.max(2 * delayNanos, pingTimeoutNanos / 2));
     }

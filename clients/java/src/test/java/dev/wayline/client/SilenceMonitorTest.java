@@ -8,30 +8,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SilenceMonitorTest {
-  @Test
-  void onlyACallAfterALongSilencePingsAtOnce() throws Exception {
-    ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
-    AtomicInteger pingCount = new AtomicInteger();
-    SilenceMonitor monitor = new SilenceMonitor(loop, pingCount::incrementAndGet, () -> {});
-
-    loop.schedule(monitor::pingIfLongSilent, 2, TimeUnit.SECONDS).get();
-    assertThat(pingCount).hasValue(1);
-    loop.submit(
-            () -> {
-              monitor.recordActivity();
-              monitor.pingIfLongSilent();
-            })
-        .get();
-    loop.shutdownNow();
-
-    assertThat(pingCount).hasValue(1);
-  }
-
   /** The loop blocks before or after the ping is written, and reads the answer right afterwards. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
