@@ -15,4 +15,4 @@ Every completed run carried that rate, with no violation, failed call or lost le
 
 The first run of 64c3a24a in `packed` has no result: its pair of layouts reached the timeout of 360 s. The first pair of 3dddf129 took 352 s, and later ones 246 to 272 s. The output does not exclude a hang.
 
-The higher tail in `objects` is not established, and was not traced. A guess is the first [transfer window](../bugs/store/transfer-window-restricts-idle-link.md), which 2f922f4c has relaxed since. No commit after 64c3a24a was timed.
+The higher tail in `objects` is not established. At least a part of it came from [late hedges of large writes](../bugs/store/transfer-window-delays-hedges.md), which are fixed. No commit after 64c3a24a was timed.

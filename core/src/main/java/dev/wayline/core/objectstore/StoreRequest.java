@@ -24,6 +24,9 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   /** A stale read is no sign of overload, and the next one may reach another replica. */
   private static final int PROMPT_REREAD_COUNT = 3;
 
+  /** On a fast link, a transfer becomes overdue just after its hedge delay. */
+  private static final long OVERDUE_POLL_MILLIS = 20;
+
   private final RequestContext context;
   private final Operation<R> operation;
   private final Handler<R> handler;
@@ -308,8 +311,9 @@ public final class StoreRequest<R> extends RequestScheduler.Request implements C
   }
 
   private void sendHedge() {
-    if ((window == null || window.allowsHedge(context.loop.getMonotonicMillis() - sentMillis))
-        && operation.scheduler.tryAcquireHedge()) {
+    if (window != null && !window.isOverdue(context.loop.getMonotonicMillis() - sentMillis)) {
+      nextAttempt = context.loop.schedule(OVERDUE_POLL_MILLIS, this::sendHedge);
+    } else if ((window == null || window.hasCapacity()) && operation.scheduler.tryAcquireHedge()) {
       context.counters.incrementCounter(Counter.STORE_HEDGES);
       submitAttempt();
     } else {

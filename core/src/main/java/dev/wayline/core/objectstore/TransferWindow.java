@@ -119,9 +119,9 @@ final class TransferWindow {
     return waiting.getByteCount() > MAX_BACKLOG_ROUND_COUNT * limitBytes;
   }
 
-  /** A copy helps a transfer that is slow by itself, and harms if the link is the reason. */
-  synchronized boolean allowsHedge(long elapsedMillis) {
-    return hasCapacity() && elapsedMillis >= 2 * meanDurationMillis;
+  /** A hedge helps a transfer that is slow by itself, and harms if the link is the reason. */
+  synchronized boolean isOverdue(long elapsedMillis) {
+    return elapsedMillis >= 2 * meanDurationMillis;
   }
 
   synchronized long getLastDeliveryMillis() {

@@ -188,6 +188,25 @@ final class SlowLinkTest {
     runUntilCount(() -> Math.min(20, writeCount[0]), 20, 10_000);
   }
 
+  /** Twice the usual duration is 150 ms, which is just after the first hedge delay of 134 ms. */
+  @Test
+  void stalledTransferIsHedgedAtTwiceTheUsualDuration() {
+    link.latencyMillis = 70;
+    for (int index = 0; index < 20; index++) {
+      writeData(getStorage(0), SLICE, () -> {});
+      loop.runForMillis(100);
+    }
+    int[] writeCount = {0};
+    link.latencyMillis = 2000;
+    writeData(getStorage(0), SLICE, () -> writeCount[0]++);
+    loop.runForMillis(140);
+    link.latencyMillis = 70;
+
+    loop.runForMillis(120);
+
+    assertThat(writeCount[0]).isOne();
+  }
+
   @Test
   void fastLinkRefusesNothing() {
     startUploads(40, 40);
