@@ -1,7 +1,7 @@
 # The critical path of a total crash
 
 - Date: 2027-01-10
-- Summary: Servers serve 4.5 s after the kill, and are then short of CPU time. The safe cuts of the waiting are worth 0.15 s, so both layouts still miss the limit of 12 s.
+- Summary: Servers serve 4.5 s after the kill, and are then short of CPU time. The safe cuts of the waiting are worth 0.15 s, so `objects` still misses the limit of 12 s, and `packed` is near it.
 
 The question: which part of a recovery is waiting, and which is CPU time? `total-crash.json` ran once in each layout on a virtual machine of 32 cores, with the ahead-of-time cache, a profiler, a log line after each step of the start,
 one crash, and 3% of the keys preloaded. `objects` recovered after 21.1 s (1.8% of steal time), and `packed` after 12.5 s (5.6%).
@@ -40,7 +40,19 @@ Two kinds of work are specific to these seconds. Clients retry 10,000 to 25,000 
 | A handshake continues as soon as a process is admitted | On the virtual clock, 60 seeds: all three are ready after 1.78 s against 1.90 (median), but 0.1 s apart against 0 | Rejected |
 | That, and a server serves as soon as it reaches all peers ("Finish a starting server's handshakes without waiting for ticks", reverted) | 1.69 s, and 0.18 s apart | Rejected: the first server owns every root meanwhile, and loads them |
 
-Not tried:
+### A cache that is trained on `objects`
+
+The question: does the training's layout matter? Two builds that differed only in it ran at the same time, on 16 cores each, with three servers of 3 cores, 4,800 cycles/s and two crashes.
+They then swapped their cores, and recorded their caches again. Steal time was 2% in `objects` and 0.5% in `packed`.
+
+| Recoveries, s | Trained on `packed` (kept) | Trained on `objects` |
+|---|---|---|
+| `objects` | 14.1, 20.3; 16.4, 15.8 | 12.3, 18.5; 22.9, 13.3 |
+| `packed` | 12.5, 12.1; 9.7, 11.7 | 9.0, 10.7; 9.8, 10.4 |
+
+The first round favored `objects` in all four crashes, and the second did not repeat that. The means in `objects` are equal, and no run had a violation or lost a lease.
+
+### Not tried
 
 - **The probe or the registration during the wait for an alarm,** worth 0.5 s each. The first writes markers and the format to a store that is not proved safe. The second writes the member list of a bucket that may be under recovery.
 - **A warm-up during the start's 2.4 s,** in which the servers leave about a third of the CPU time idle. Its private servers need as long for their own start.
