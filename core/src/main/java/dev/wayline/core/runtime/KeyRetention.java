@@ -17,6 +17,9 @@ final class KeyRetention {
   private static final int MIN_NEW_COUNT = 128;
   private static final int MAX_NEW_COUNT = 2048;
 
+  /** The tasks of about 4 s on a saturated loop. */
+  private static final int MAX_PRELOADED_COUNT = 4096;
+
   /** Outlasts the commit of a key's last call, and the transfer of its task's result. */
   private static final long NEW_KEY_MILLIS = 600;
 
@@ -27,6 +30,12 @@ final class KeyRetention {
 
   private final SequencedSet<RootCache> returnedKeys = new LinkedHashSet<>();
 
+  /**
+   * The keys whose first call has not arrived, the oldest first. On a saturated server it is late,
+   * and an earlier eviction would add a second read to each task.
+   */
+  private final SequencedSet<RootCache> preloadedKeys = new LinkedHashSet<>();
+
   /** The hashes of keys that were evicted as new ones, in a direct-mapped cache. */
   private final long[] evictedHashes = new long[4 * MAX_RETURNED_COUNT];
 
@@ -34,8 +43,16 @@ final class KeyRetention {
     this.loop = loop;
   }
 
-  /** Records a call or a preload, and evicts the keys that have become too old. */
+  /**
+   * Records a call, or a preload, which is a load without one. It evicts the keys that have become
+   * too old.
+   */
   void recordUse(RootCache key) {
+    if (!key.isLoaded() && key.getOpenCalls().isEmpty()) {
+      recordPreload(key);
+      return;
+    }
+    preloadedKeys.remove(key);
     RootId id = key.getId();
     if (evictedHashes[getIndex(id)] == id.low()) {
       returnedKeys.addLast(key);
@@ -59,6 +76,14 @@ final class KeyRetention {
   void removeKey(RootCache key) {
     newKeys.remove(key);
     returnedKeys.remove(key);
+    preloadedKeys.remove(key);
+  }
+
+  private void recordPreload(RootCache key) {
+    preloadedKeys.addLast(key);
+    if (preloadedKeys.size() > MAX_PRELOADED_COUNT) {
+      preloadedKeys.removeFirst().evictIfUnused();
+    }
   }
 
   private void evictNewKey(RootCache key) {

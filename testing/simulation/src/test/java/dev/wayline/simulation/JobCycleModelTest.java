@@ -139,6 +139,27 @@ final class JobCycleModelTest {
   }
 
   @Test
+  void keyThatWasReadAheadIsNotReadAgainByALateAcquisition() {
+    JobCycleModel model =
+        startModel(
+            Layout.OBJECTS,
+            "--servers 1 --cores 1 --rate 300 --workers 8 --partition-work 270 --enqueue-batch 100");
+    Cluster cluster = model.simulation.cluster;
+    model.measureFigures(5);
+    long preloadCount = cluster.sumCounter(Counter.PRELOADED_KEYS);
+    long readCount = cluster.sumCounter(Counter.STORE_READS);
+
+    cluster.setWriteDelayMillis(400);
+    model.simulation.scheduler.runForMillis(3000);
+    cluster.setWriteDelayMillis(0);
+    model.simulation.scheduler.runForMillis(2000);
+
+    assertThat(cluster.sumCounter(Counter.PRELOADED_KEYS) - preloadCount).isGreaterThan(500);
+    // 1,500 tasks have arrived. The other reads are checks and hedges.
+    assertThat(cluster.sumCounter(Counter.STORE_READS) - readCount).isLessThan(2000);
+  }
+
+  @Test
   void idleFleetSpreadsBeforeItsFirstTask() {
     JobCycleModel model = startModel(Layout.OBJECTS, "--rate 1200 --rate-factor 0");
     model.measureFigures(5);
