@@ -41,6 +41,8 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
   /** What a call does to the amount of work in progress. */
   public enum Kind {
     ENDS_WORK,
+    /** A completion that starts no job. While these are late, new work gets a smaller share. */
+    ENDS_JOB,
     /** A completion with {@code next}. If it went first, jobs would outrun their follow-ups. */
     REPLACES_WORK,
     STARTS_WORK,
@@ -61,8 +63,8 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
           default -> "";
         };
     return new AdmissionClass(
-        request.getComplete().hasNext()
-            ? Kind.REPLACES_WORK
+        request.hasComplete()
+            ? (request.getComplete().hasNext() ? Kind.REPLACES_WORK : Kind.ENDS_JOB)
             : getKind(Priorities.getPriority(request), request.hasEnqueue(), request.hasDequeue()),
         new Flow(request.getOperationCase(), tenant.hashCode()),
         REQUEST_COST * Math.max(1, countTasks(request.getEnqueue()))
@@ -124,6 +126,16 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
             + REQUEST_COST * Math.max(0, countTasks(command.getEnqueue()) - 1)
             + getDataCost(command.getSerializedSize()),
         timeoutMillis - Math.min(COMMIT_RESERVE_MILLIS / 2, timeoutMillis / 4));
+  }
+
+  /**
+   * Returns the class in {@code objects}. There a {@code next} starts no job by itself, because its
+   * key's acquisition waits as new work.
+   */
+  public AdmissionClass withSeparateAcquisition() {
+    return kind == Kind.REPLACES_WORK
+        ? new AdmissionClass(Kind.ENDS_JOB, flow, cost, maxDelayMillis)
+        : this;
   }
 
   static Object getCompletionFlow(String queue) {

@@ -25,6 +25,17 @@ public final class AdmissionQueue {
   /** Leaves three attempts within the libraries' default timeout. */
   private static final int MAX_RETRY_DELAY_MILLIS = 12_000;
 
+  /** A completion that has waited this long for its start is late. */
+  private static final long LATE_COMPLETION_MILLIS = 200;
+
+  /** How long after the start of a late completion new work pays the penalty. */
+  private static final long PENALTY_MILLIS = 100;
+
+  private static final int PENALTY_FACTOR = 7;
+
+  /** The penalty for a whole batch would delay the other flows of its class for seconds. */
+  private static final int MAX_PENALIZED_COST = 8;
+
   private final Loop loop;
   private final Counters counters;
 
@@ -42,6 +53,7 @@ public final class AdmissionQueue {
   /** The {@code virtualTime} of the class that started a call last. */
   private long virtualTime;
 
+  private long penaltyEndMillis = Long.MIN_VALUE;
   private boolean isPollScheduled;
 
   public AdmissionQueue(Loop loop, Counters counters) {
@@ -110,10 +122,16 @@ public final class AdmissionQueue {
                 MAX_RETRY_DELAY_MILLIS, waitedMillis + RETRY_DELAY_STEP_MILLIS * refusalRatio));
   }
 
-  /** Returns how long the oldest new work of {@code flowKey} has waited, or 0. */
+  /** Returns how long the oldest call of {@code flowKey} has waited, or 0. */
   long getWaitMillis(Object flowKey) {
-    FairQueue.Flow<WaitingCall> flow = normalCalls.calls.findFlow(flowKey);
-    return flow == null ? 0 : loop.getMonotonicMillis() - flow.getFirst().queuedMillis;
+    long waitMillis = 0;
+    for (ServiceClass serviceClass : classes) {
+      FairQueue.Flow<WaitingCall> flow = serviceClass.calls.findFlow(flowKey);
+      if (flow != null) {
+        waitMillis = Math.max(waitMillis, loop.getMonotonicMillis() - flow.getFirst().queuedMillis);
+      }
+    }
+    return waitMillis;
   }
 
   /** Starts a call at once if none is waiting. Otherwise it queues the call and polls. */
@@ -136,7 +154,32 @@ public final class AdmissionQueue {
       }
       remainingCost -= call.admissionClass.cost();
       virtualTime = next.virtualTime;
-      next.virtualTime += (long) next.costFactor * call.admissionClass.cost();
+      next.virtualTime +=
+          (long) next.costFactor * (call.admissionClass.cost() + computePenalty(call));
+      recordIfLate(call);
+    }
+  }
+
+  /**
+   * Each job that starts adds a completion, so late completions must mostly end before new work
+   * starts. They cannot keep it waiting for long, because they run out without it.
+   */
+  private int computePenalty(WaitingCall call) {
+    return switch (call.admissionClass.kind()) {
+      case ENDS_WORK, ENDS_JOB, REPLACES_WORK -> 0;
+      case STARTS_WORK, ENQUEUE, POLL ->
+          loop.getMonotonicMillis() < penaltyEndMillis
+              ? PENALTY_FACTOR * Math.min(call.admissionClass.cost(), MAX_PENALIZED_COST)
+              : 0;
+    };
+  }
+
+  private void recordIfLate(WaitingCall call) {
+    if (call.admissionClass.kind() == AdmissionClass.Kind.ENDS_JOB) {
+      long nowMillis = loop.getMonotonicMillis();
+      if (nowMillis - call.queuedMillis > LATE_COMPLETION_MILLIS) {
+        penaltyEndMillis = nowMillis + PENALTY_MILLIS;
+      }
     }
   }
 
@@ -158,7 +201,7 @@ public final class AdmissionQueue {
 
   private FairQueue<WaitingCall> getQueue(AdmissionClass admissionClass) {
     return switch (admissionClass.kind()) {
-      case ENDS_WORK -> urgentCalls.calls;
+      case ENDS_WORK, ENDS_JOB -> urgentCalls.calls;
       case REPLACES_WORK, STARTS_WORK, ENQUEUE -> normalCalls.calls;
       case POLL -> polls.calls;
     };

@@ -166,8 +166,10 @@ final class LoopService implements Service {
     long nowMillis = handlers.storage.loop().getMonotonicMillis();
     long startMillis = Math.min(arrivalMillis, nowMillis);
     DeferredHandle handle = new DeferredHandle();
+    AdmissionClass admissionClass = AdmissionClass.ofRequest(request);
+    boolean isPacked = handlers.router.getShardMap().getFormat().getShardCount() > 0;
     scheduler.queueCall(
-        AdmissionClass.ofRequest(request),
+        isPacked ? admissionClass : admissionClass.withSeparateAcquisition(),
         nowMillis - startMillis,
         () ->
             handle.setDelegate(

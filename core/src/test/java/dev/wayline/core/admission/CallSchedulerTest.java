@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.wayline.api.v1.AckRequest;
+import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.CompleteRequest;
 import dev.wayline.api.v1.DequeueRequest;
 import dev.wayline.api.v1.EnqueueRequest;
@@ -31,6 +32,9 @@ class CallSchedulerTest {
       Request.newBuilder().setRenew(RenewRequest.getDefaultInstance()).build();
   private static final Request ACK =
       Request.newBuilder().setAck(AckRequest.getDefaultInstance()).build();
+
+  private static final Request ACQUIRE =
+      Request.newBuilder().setAcquire(AcquireRequest.getDefaultInstance()).build();
 
   private static final Request COMPLETE_WITH_NEXT =
       Request.newBuilder()
@@ -150,6 +154,35 @@ class CallSchedulerTest {
     loop.runForMillis(5000);
 
     assertThat(Collections.frequency(events.subList(0, 1000), "ack")).isBetween(700, 850);
+  }
+
+  @Test
+  void lateCompletionsOvertakeNewWorkWithoutStarvingIt() {
+    AdmissionClass completion =
+        AdmissionClass.ofRequest(COMPLETE_WITH_NEXT).withSeparateAcquisition();
+    for (int index = 0; index < 2000; index++) {
+      submitCall("complete", Priority.URGENT, completion);
+    }
+    events.clear();
+    submitRequests("acquire", ACQUIRE, 1000);
+    loop.runForMillis(5000);
+
+    assertThat(Collections.frequency(events.subList(0, 150), "acquire")).isBetween(30, 45);
+    assertThat(Collections.frequency(events.subList(500, 1500), "acquire")).isBetween(30, 50);
+  }
+
+  @Test
+  void newWorkRegainsItsShareAfterTheLastLateCompletion() {
+    var complete = Request.newBuilder().setComplete(CompleteRequest.getDefaultInstance()).build();
+    submitRequests("complete", complete, 500);
+    events.clear();
+    submitRequests("ack", ACK, 3000);
+    submitRequests("acquire", ACQUIRE, 1000);
+    loop.runForMillis(5000);
+
+    int startIndex = events.lastIndexOf("complete") + 300;
+    assertThat(Collections.frequency(events.subList(startIndex, startIndex + 1000), "acquire"))
+        .isBetween(230, 270);
   }
 
   @ParameterizedTest
