@@ -138,6 +138,10 @@ public record AdmissionClass(Kind kind, Object flow, int cost, long maxDelayMill
         : this;
   }
 
+  static Object getPollFlow(String queue) {
+    return new Flow(Request.OperationCase.DEQUEUE, queue.hashCode());
+  }
+
   static Object getCompletionFlow(String queue) {
     return new Flow(Request.OperationCase.COMPLETE, queue.hashCode());
   }

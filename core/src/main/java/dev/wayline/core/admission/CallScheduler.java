@@ -94,6 +94,11 @@ public final class CallScheduler {
         : 0;
   }
 
+  /** Returns how long the dequeue requests of {@code queue} wait for this loop. */
+  public long getPollDelayMillis(String queue) {
+    return waitingCalls.getWaitMillis(AdmissionClass.getPollFlow(queue));
+  }
+
   private static Failure createRefusal(int minDelayMillis) {
     return REFUSAL.toBuilder()
         .setRetryAfterMs(Math.max(REFUSAL.getRetryAfterMs(), minDelayMillis))

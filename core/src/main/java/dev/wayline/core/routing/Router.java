@@ -155,6 +155,11 @@ public final class Router implements CommandSender {
   }
 
   @Override
+  public long getPollDelayMillis(String queue) {
+    return scheduler.getPollDelayMillis(queue);
+  }
+
+  @Override
   public int getServerCount() {
     return view.owners().size();
   }

@@ -33,4 +33,9 @@ public interface Topology {
   default long getCompletionDelayMillis(String queue) {
     return 0;
   }
+
+  /** Returns how long the dequeue requests of {@code queue} wait for this loop's CPU time. */
+  default long getPollDelayMillis(String queue) {
+    return 0;
+  }
 }

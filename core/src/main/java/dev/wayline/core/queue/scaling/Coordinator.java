@@ -33,6 +33,11 @@ public final class Coordinator {
    */
   private static final long TRANSFER_MILLIS = 300;
 
+  /** A poll that waits longer for admission does not arrive within {@link #TRANSFER_MILLIS}. */
+  private static final long MAX_POLL_DELAY_MILLIS = 100;
+
+  private static final long MAX_MATCH_DEFERRAL_MILLIS = 3000;
+
   private final HostPartition partition;
   private final RootView root;
   private final Effects effects;
@@ -41,6 +46,8 @@ public final class Coordinator {
   private final List<Member> members = new ArrayList<>();
   private boolean isTicking;
   private boolean isMatchScheduled;
+  private boolean isMatchDeferred;
+  private long deferralEndMillis = Long.MIN_VALUE;
 
   private static final class Member {
     PartitionLoad load = PartitionLoad.getDefaultInstance();
@@ -122,6 +129,9 @@ public final class Coordinator {
         PriorityMatchingRules.addPriorityMoves(
             loads, moves, partition.getQueue().getInitialPartitionCount(), root.getRandom());
     applyMoves(moves);
+    if (isMatchDeferred) {
+      scheduleMatch();
+    }
     isTicking =
         sizer.isOversized()
             || sizer.isUndersized()
@@ -219,18 +229,37 @@ public final class Coordinator {
 
   private void matchConsumers() {
     isMatchScheduled = false;
+    isMatchDeferred = false;
     resizeMembers();
     List<PartitionLoad> loads = Lists.transform(members, Member::getLoadToMatch);
     // The polls of an unused queue run out, and its next user's partition wakes this coordinator.
     if (isInUse()) {
       startTicks();
-      applyMoves(
-          MatchingRules.moveIdleConsumers(
-              PriorityMatchingRules.hideLowerPriorities(loads),
-              members.stream().mapToInt(member -> member.arrivingCount).sum(),
-              partition.getQueue().getPartitionCount()));
+      if (!tryDeferMatch()) {
+        applyMoves(
+            MatchingRules.moveIdleConsumers(
+                PriorityMatchingRules.hideLowerPriorities(loads),
+                members.stream().mapToInt(member -> member.arrivingCount).sum(),
+                partition.getQueue().getPartitionCount()));
+      }
       pollMembers();
     }
+  }
+
+  /**
+   * The loads omit the polls that wait for admission, so partitions then only seem to lack
+   * consumers. A transfer would add a call for each consumer to the same queue.
+   */
+  private boolean tryDeferMatch() {
+    long nowMillis = root.getMonotonicMillis();
+    isMatchDeferred =
+        nowMillis < deferralEndMillis
+            && root.getTopology().getPollDelayMillis(partition.getQueue().getName())
+                > MAX_POLL_DELAY_MILLIS;
+    if (!isMatchDeferred) {
+      deferralEndMillis = nowMillis + MAX_MATCH_DEFERRAL_MILLIS;
+    }
+    return isMatchDeferred;
   }
 
   /** Sends the orders, and assumes their effects until the partitions report otherwise. */
