@@ -22,6 +22,12 @@ public final class AdmissionQueue {
   /** For each refusal per admitted call. */
   private static final int RETRY_DELAY_STEP_MILLIS = 4000;
 
+  /** Of 100 tasks. A flow has so few such calls that its ratio says little about the overload. */
+  private static final int LARGE_BATCH_COST = 400;
+
+  /** The most that each refusal in its flow adds to the delay of a large batch. */
+  private static final int BATCH_RETRY_STEP_MILLIS = 250;
+
   /** Leaves three attempts within the libraries' default timeout. */
   private static final int MAX_RETRY_DELAY_MILLIS = 12_000;
 
@@ -114,12 +120,15 @@ public final class AdmissionQueue {
       return OptionalInt.empty();
     }
     flow.refusedCost += admissionClass.cost();
+    flow.refusedCount++;
     double refusalRatio =
         (double) flow.refusedCost / Math.max(flow.getAddedCost(), flow.getTotalCost());
-    return OptionalInt.of(
-        (int)
-            Math.min(
-                MAX_RETRY_DELAY_MILLIS, waitedMillis + RETRY_DELAY_STEP_MILLIS * refusalRatio));
+    double backoffMillis = RETRY_DELAY_STEP_MILLIS * refusalRatio;
+    if (admissionClass.cost() >= LARGE_BATCH_COST) {
+      backoffMillis =
+          Math.min(backoffMillis, (double) (BATCH_RETRY_STEP_MILLIS * flow.refusedCount));
+    }
+    return OptionalInt.of((int) Math.min(MAX_RETRY_DELAY_MILLIS, waitedMillis + backoffMillis));
   }
 
   /** Returns how long the oldest call of {@code flowKey} has waited, or 0. */

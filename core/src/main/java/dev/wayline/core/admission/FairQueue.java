@@ -28,6 +28,9 @@ final class FairQueue<T> {
     /** The cost of the elements that were not added, since the flow was last empty. */
     long refusedCost;
 
+    /** The number of those elements. */
+    long refusedCount;
+
     private final SequencedSet<T> elements = new LinkedHashSet<>();
     private int remainingCost = TURN_COST;
     private long totalCost;

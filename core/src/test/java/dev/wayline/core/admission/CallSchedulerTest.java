@@ -147,6 +147,23 @@ class CallSchedulerTest {
   }
 
   @Test
+  void firstRefusedBatchesReturnSoon() {
+    var enqueue = EnqueueRequest.newBuilder().setQueue("queue");
+    enqueue.addAllMessages(
+        Collections.nCopies(1000, NewMessage.newBuilder().setKey("key").build()));
+    Request batch = Request.newBuilder().setEnqueue(enqueue).build();
+    submitRequests("acquire", ACQUIRE, 3000);
+    submitRequests("ack", ACK, 3000);
+    submitRequests("batch", batch, 2);
+    loop.runForMillis(1500);
+
+    submitRequests("batch", batch, 50);
+
+    assertThat(refusals.get(3).getRetryAfterMs()).isBetween(2400, 2600);
+    assertThat(refusals.getLast().getRetryAfterMs()).isEqualTo(12_000);
+  }
+
+  @Test
   void acknowledgementsOvertakeCompletionsThatStartAJob() {
     submitRequests("complete", COMPLETE_WITH_NEXT, 1000);
     events.clear();
