@@ -119,11 +119,6 @@ def use_task_block(task):
 def return_after_task_block(task):
     with task:
         pass
-    return wayline.Completion(b"state") if task.body else wayline.FollowUp("next", b"")
-
-
-def return_after_complete(task):
-    task.complete()
     follow_up = wayline.FollowUp("next", b"")
     results = {b"state": wayline.Completion(b"state"), b"nested": {"next": follow_up}}
     return results.get(task.body, follow_up)

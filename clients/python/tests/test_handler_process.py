@@ -110,14 +110,9 @@ class TestEachIsolation:
         _, fields = run_task(process_handlers.return_from_task_block, body, isolation=isolation)
         assert fields.get(field)
 
-    @pytest.mark.parametrize(("body", "field"), [(b"", "follow_ups"), (b"state", "state")])
-    def test_result_after_a_block_is_committed(self, run_task, isolation, body, field):
-        _, fields = run_task(process_handlers.return_after_task_block, body, isolation=isolation)
-        assert fields.get(field)
-
     @pytest.mark.parametrize("body", [b"", b"state", b"nested"])
-    def test_result_after_complete_is_reported(self, run_task, isolation, body, caplog):
-        run_task(process_handlers.return_after_complete, body, isolation=isolation)
+    def test_result_after_a_block_is_reported(self, run_task, isolation, body, caplog):
+        run_task(process_handlers.return_after_task_block, body, isolation=isolation)
         wait_until(lambda: caplog.records)
         [record] = caplog.records
         assert record.levelname == "ERROR"

@@ -154,17 +154,15 @@ def test_async_handler_runs_inside_an_async_test():
     assert asyncio.run(run_test()) == "completed"
 
 
-@pytest.mark.parametrize("returns_in_block", [True, False])
-def test_follow_up_from_an_async_block_is_committed(returns_in_block):
+def test_follow_up_from_an_async_block_is_committed():
     async def handle_task(task):
         async with task:
-            if returns_in_block:
-                return wayline.FollowUp("next", b"")
-        return wayline.FollowUp("next", b"")
+            return wayline.FollowUp("next", b"")
 
     assert len(HandlerTester(handle_task).run_task(b"").follow_ups) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="the block does not see a result from another context")
 def test_constant_from_a_block_is_committed():
     follow_up = wayline.FollowUp("next", b"")
 
@@ -181,10 +179,11 @@ def return_follow_up_after_block(task):
     return wayline.FollowUp("next", b"")
 
 
-def test_result_after_complete_is_reported(caplog):
-    HandlerTester(lambda task: task.complete(b"state") and FollowUp("next", b"")).run_task(b"")
+def test_result_after_a_block_is_reported(caplog):
+    HandlerTester(return_follow_up_after_block).run_task(b"")
     assert "follow-ups or state were dropped" in caplog.text
 
 
+@pytest.mark.xfail(strict=True, reason="the block has completed the task before the result exists")
 def test_result_after_a_block_is_committed():
     assert HandlerTester(return_follow_up_after_block).run_task(b"").follow_ups

@@ -1,19 +1,26 @@
-# A result that a handler returned after its task's block was dropped
+# A result that a handler returned after its task's block was dropped silently
 
 - Date: 2027-01-10
-- Summary: In a handler, a task's block never completes the task. The worker does, with the handler's result.
+- Summary: The worker logs an error for follow-ups or a state that it can no longer commit. The loss itself is still open.
 
 A model found it as a tester of [the last fix](task-block-drops-result.md). With `with task: ...` and then `return FollowUp(...)`, the task completed without the follow-up, and nothing was logged.
-So it did for a constant, or a result from a pool's thread, that was returned inside the block.
 
-**Cause.** A block cannot know what its handler will return. It completed the task unless it had seen a result being created, and the worker ignored the value of a task that has ended.
+**Cause.** No result exists when the block ends, so the block completes the task, and the worker ignored the value of a task that has ended.
 
-**The first attempt** only logged an error, because code after a block may rely on the commit. But the manual of 0.5.0 describes the block only for a loop of one's own, where it still completes the task.
+**Change.** The worker and `HandlerTester` log an error, also after an explicit `complete`. Deferring every block would commit the result, but code after a block may rely on the commit, as it can in 0.5.0.
 
-**Fix.** The worker and `HandlerTester` defer the completion of every block (`Task._defer_completion`), and `ResultTracker` is gone. A child process ignores the end of a block, and `async with` calls the blocking task. A block that raises still returns the task at once.
+**Tests.** `test_result_after_a_block_is_reported` failed before. `test_result_after_a_block_is_committed` is an expected failure.
+`use_task_block` returned a nested follow-up, and its test asserted an empty log. It now returns a plain report, and the nested follow-up is a case of the new test.
 
-**Cost.** In a handler, code after the block runs before the commit, and its exception now fails the attempt. `complete` still commits at once; a result that is returned after it is dropped with an error in the log.
+**A second attempt, reverted.** "Commit a handler's result after its task's block" made every block in a handler leave the completion to the worker, and both expected failures passed.
+Another model, as a tester, then ran a handler that publishes a report after its block, with threads, asyncio and processes:
 
-**The Java library** has no such block: `close` returns the message to its queue. But it dropped a `Completion` silently that a handler returned after its own `complete` or `ack`. It now logs the same error, unless that `Completion` is the one that was committed.
+| Case | Every block deferred | The block commits, as in 0.5.0 |
+|---|---|---|
+| The lease is revoked inside the block | The fenced holder publishes, and so does the retry | The block raises; published once |
+| The code after the block raises | The finished job runs again | It runs once |
+| A `FollowUp` is returned after the block | Enqueued | Dropped, with an error in the log |
 
-**Tests.** `test_result_after_a_block_is_committed` and `test_constant_from_a_block_is_committed` were expected failures. The first now also runs with threads and processes. `HandlerTesterTest.resultAfterCompleteIsReportedUnlessItWasCommitted` covers Java's worker and tester.
+A check of the lease at the block's end would leave a crash after the publication. So the deferral makes a correct program wrong, silently and only in a fault. The open bug affects a program that never worked, on its first run, and is logged.
+
+**Java** has no such block, but dropped a `Completion` silently that a handler returned after its own `complete` or `ack`. It now logs the same error: `HandlerTesterTest.resultAfterCompleteIsReportedUnlessItWasCommitted`.

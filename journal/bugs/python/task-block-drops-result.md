@@ -10,6 +10,6 @@ A model found it by reading, as a tester. The task completed without its follow-
 **Fix.** `ResultTracker` records that the handler has created a `FollowUp` or a `Completion`. A block that ends without an error then does nothing, and the worker completes the task.
 Deferring every block was rejected, because code after a block may rely on the commit.
 
-**Cost.** In such a handler, code after the block runs before the commit. A result that was created outside the handler's context, as a constant or on a pool's thread, was not seen, so [a later fix](result-after-block-dropped-silently.md) defers every block.
+**Cost.** In such a handler, code after the block runs before the commit. A result that was created outside the handler's context, as a constant or on a pool's thread, is not seen, and is still dropped: `test_constant_from_a_block_is_committed` is an expected failure.
 
 **Tests.** `test_result_from_a_block_is_committed` and `test_follow_up_from_an_async_block_is_committed` failed before.

@@ -10,6 +10,7 @@ from typing import Literal
 from ._clock import read_clock
 from ._errors import WaylineError, create_error
 from ._protocol import Json, compute_expiry, encode_bytes, encode_duration, encode_ttl
+from ._result_tracker import record_result
 
 MessageState = Literal["ready", "delayed", "blocked", "in_flight", "dead"]
 Priority = Literal["low", "normal", "high"]
@@ -100,6 +101,9 @@ class FollowUp:
     group: str | None = None
     no_group: bool = False
 
+    def __post_init__(self) -> None:
+        record_result()
+
 
 class MessageId(str):
     """The ID of an enqueued message.
@@ -118,6 +122,9 @@ class Completion:
     state: bytes | os.PathLike[str] | None = None
     _: KW_ONLY
     follow_ups: Iterable[FollowUp] = ()
+
+    def __post_init__(self) -> None:
+        record_result()
 
 
 @dataclass(slots=True)

@@ -26,6 +26,7 @@ from ._models import Completion
 from ._notifier import Notifier
 from ._process_protocol import Failure, Job, Result, TaskCall, create_failure, pickle_message
 from ._protocol import compute_wait_deadline
+from ._result_tracker import ResultTracker
 from ._task import Task
 from ._tracing import capture_trace_context
 
@@ -101,6 +102,7 @@ class _RemoteTask:
         vars(self).update(job.task_fields or {})
         self._channel = channel
         self._process_id = os.getpid()
+        self._result_tracker = ResultTracker()
         self._trace_injector = None
         if job.trace_injector:
             with contextlib.suppress(Exception):  # The worker's process then calls it.
@@ -129,8 +131,12 @@ class _RemoteTask:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        if error is not None and os.getpid() == self._process_id:
-            self._call_task("__exit__", None, create_failure(error), None)
+        if error is None and self._result_tracker.has_pending_result:
+            return
+        if os.getpid() == self._process_id:
+            self._call_task(
+                "__exit__", None, None if error is None else create_failure(error), None
+            )
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_") or not hasattr(Task, name):
@@ -183,7 +189,8 @@ def serve_jobs(connection: Connection, cancellations: Connection, lifeline: Conn
             task = _RemoteTask(_CallChannel(connection, cancellations), job)
             try:
                 # A returned temporary file lasts as long as `value`, which is until the next job.
-                value = pickle.loads(job.handler)(task)
+                with task._result_tracker.track_handler():
+                    value = pickle.loads(job.handler)(task)
                 if os.getpid() != task._process_id:
                     return
                 reply = pickle_message(_create_result(task, value))

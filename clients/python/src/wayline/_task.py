@@ -1,11 +1,10 @@
 """The handle for one delivery that extends itself."""
 
-import contextlib
 import functools
 import hashlib
 import json
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from types import TracebackType
 
 from . import _state
@@ -25,6 +24,7 @@ from ._protocol import (
 )
 from ._refunds import create_refund
 from ._renewer import Renewer, logger
+from ._result_tracker import ResultTracker
 from ._retry import DEFAULT_RETRY
 from ._tracing import add_trace_context, capture_trace_context, select_follow_up_context
 
@@ -35,9 +35,8 @@ _MAX_BYTES_WITH_NEXT = 6 << 10
 class Task(LeaseHandle):
     """A delivered task, which holds its key.
 
-    A `with` block completes it, or returns it to its queue if the block raises. In a worker's
-    handler, the completion waits for the handler's result. A message that was enqueued without a
-    key has an empty `key` and no state, and completing it acknowledges it.
+    A `with` block completes it, or returns it to its queue if the block raises. A message that was
+    enqueued without a key has an empty `key` and no state, and completing it acknowledges it.
     """
 
     def __init__(
@@ -63,10 +62,10 @@ class Task(LeaseHandle):
         self._receipt = message.receipt
         self._queue_path = queue_path
         self._needs_completion = True
-        self._has_completed = False  # By `complete`.
+        self._has_completed = False  # By `complete`, which a block also calls.
         self._is_taken_over = False  # The worker has ended the lease, to end the handler's work.
         self._was_stopped = False
-        self._is_completion_deferred = False
+        self._result_tracker = ResultTracker()
         self._retry = DEFAULT_RETRY
         self._trace_context: dict[str, str] | None = None  # From a handler's process.
         self._is_grace_period_over: Callable[[], bool] = lambda: False
@@ -151,7 +150,7 @@ class Task(LeaseHandle):
     ) -> None:
         if self._renewer.is_inherited():
             return
-        if error is None and self._is_completion_deferred:
+        if error is None and self._result_tracker.has_pending_result:
             return
         try:
             if error is None and self._needs_completion:
@@ -165,22 +164,13 @@ class Task(LeaseHandle):
             else:
                 self._refund_attempt(error)  # KeyboardInterrupt is not the task's failure.
 
-    @contextlib.contextmanager
-    def _defer_completion(self) -> Iterator[None]:
-        """Keeps a handler's `with` block from completing the task without the handler's result."""
-        self._is_completion_deferred = True
-        try:
-            yield
-        finally:
-            self._is_completion_deferred = False
-
     def _report_dropped_result(self) -> None:
         """After a nack nothing is lost, because the message remains."""
         if self._has_completed:
             logger.error(
-                "the handler of message %s with key %r returned a result after `complete` had"
-                " completed the task, so the returned follow-ups or state were dropped; pass them"
-                " to `complete`, or return them without calling it",
+                "the handler of message %s with key %r returned a result after `with task:` or"
+                " `complete` had completed the task, so the returned follow-ups or state were"
+                " dropped; pass them to `complete`, or return them without that block",
                 self.message_id,
                 self.key,
             )

@@ -145,7 +145,7 @@ class WorkerLoop:
 
     def _process_task(self, task: Task) -> Task | None:
         """Returns the next task, if it came with the completion of `task`."""
-        with task, task._defer_completion(), contextlib.ExitStack() as reservation:
+        with task, contextlib.ExitStack() as reservation:
             self._polled_task = None
             self.consumer.end_completion()
             task._retry = self.retry
@@ -164,7 +164,8 @@ class WorkerLoop:
                 has_grace_period = self.group.grace_period is not None
                 is_over = self.group.is_grace_period_over if has_grace_period else None
                 timer = TaskTimer(task, self.handler, self.limits, is_over, self.backup_slot)
-                result = timer.call_handler()
+                with task._result_tracker.track_handler():
+                    result = timer.call_handler()
                 if task._renewer.is_inherited():
                     return None
                 if not task._needs_completion:

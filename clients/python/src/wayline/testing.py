@@ -77,10 +77,11 @@ class HandlerTester:
         task = Task(cast(Caller, self._server), "", delivery, read_clock(), VISIBILITY)
         task._retry = self._retry
         try:
-            with task, task._defer_completion():
+            with task:
                 self._task = task
                 try:
-                    result = self._call_handler(task)
+                    with task._result_tracker.track_handler():
+                        result = self._call_handler(task)
                     check_finished(result)
                 except BaseException as error:
                     return_failed_task(task, error)
