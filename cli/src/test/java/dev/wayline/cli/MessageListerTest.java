@@ -1,6 +1,7 @@
 package dev.wayline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.wayline.api.v1.Request;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** {@code queue messages --group} asks for each state separately, and lists each message once. */
@@ -46,6 +48,31 @@ class MessageListerTest extends CommandTestBase {
         });
 
     assertThat(countPrintedRows()).isOne();
+  }
+
+  /** A known issue, expected to fail: a consumer takes it just before the ready ones are listed. */
+  @Test
+  void listsAMessageThatIsDeliveredDuringTheListing() throws IOException {
+    AtomicBoolean isInFlight = new AtomicBoolean();
+    handlers.put(
+        Request.OperationCase.LIST_MESSAGES,
+        request -> {
+          String state = request.getListMessages().getState();
+          Response.Builder response = Response.newBuilder();
+          var page = response.getListMessagesBuilder();
+          if (state.equals("ready")) {
+            isInFlight.set(true);
+          } else if (state.equals("in_flight") && isInFlight.get()) {
+            page.addMessagesBuilder().setMessageId(MESSAGE_ID).setState(state);
+          }
+          return response;
+        });
+
+    long rowCount = countPrintedRows();
+
+    assertThatThrownBy(() -> assertThat(rowCount).isOne(), "the known issue is fixed")
+        .isInstanceOf(AssertionError.class);
+    Assumptions.abort("Expected failure of a known issue");
   }
 
   /** Returns the printed rows of a message that the listings of {@code states} contain. */
