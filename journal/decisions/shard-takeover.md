@@ -59,3 +59,9 @@ Each had three servers of 2 cores, 15,000 TLS connections, 2,800 cycles/s and no
 - A cold start makes more reads for longer. I did not repeat the one on SeaweedFS.
 - **The machine at half speed is not explained.** In the model (`--servers 4 --cores 1 --shards 24 --rate 640 --slowdown 10 --first-server-slowdown 2`), the wait p99 of 2 s peaked at 1.0 s with and without these changes,
   and was below 0.5 s after 8 s. The real runs with 3 to 5 s had twelve servers near their capacity, and I did not repeat them.
+
+## Two other expected failures
+
+- `KnownCapacityIssuesTest.concurrentRepeatsOfManyUniqueIdsSucceed` now has two of its eight enqueues done after 16 to 19 s in four seeds, where 30 s were not enough. It asserts that, and expects to fail only at one attempt's 10 s.
+- `DelayedBacklogTest.drainNeedsNoReadForEachMessage` fell below its 3,000 reads in `objects`, by chance: seven seeds had 1,137 to 3,330 reads without these changes, and 1,497 to 2,598 with them. Only `packed` keeps the mark.
+  There the counts were 2,331 to 6,843 and 2,345 to 7,275, close to the test's other limit of 7,500.

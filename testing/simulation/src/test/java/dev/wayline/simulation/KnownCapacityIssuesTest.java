@@ -3,6 +3,7 @@ package dev.wayline.simulation;
 import static dev.wayline.simulation.KnownIssue.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wayline.api.Limits;
 import dev.wayline.api.v1.AcquireRequest;
 import dev.wayline.api.v1.QueueSettings;
 import dev.wayline.api.v1.RenewRequest;
@@ -86,9 +87,12 @@ final class KnownCapacityIssuesTest {
     for (int start = 0; start < 80_000; start += 10_000) {
       repeatUntilSuccess(start, finishedStarts);
     }
+    long startMicros = script.scheduler.getMicros();
     script.scheduler.runUntil(() -> finishedStarts.size() >= 2, 30_000);
+    long elapsedMillis = (script.scheduler.getMicros() - startMicros) / 1000;
 
-    expectFailure(() -> assertThat(finishedStarts).hasSizeGreaterThanOrEqualTo(2));
+    assertThat(finishedStarts).hasSizeGreaterThanOrEqualTo(2);
+    expectFailure(() -> assertThat(elapsedMillis).isLessThan(Limits.ATTEMPT_TIMEOUT_MILLIS));
   }
 
   private void repeatUntilSuccess(int start, List<Integer> finishedStarts) {
