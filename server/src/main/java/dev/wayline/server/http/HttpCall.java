@@ -139,15 +139,6 @@ final class HttpCall {
     if (bodyConsumer != null) {
       readTimer.stop(content.content().readableBytes());
       consumerIsBusy = true;
-      if (JsonOperation.LEAN && bodyConsumer instanceof JsonOperation json) {
-        if (json.array == null) json.array = new byte[(int) HttpUtil.getContentLength(request, 0L)];
-        int n = content.content().readableBytes();
-        content.content().readBytes(json.array, json.filled, n);
-        json.filled += n;
-        if (requestHasEnded) request.headers().clear();
-        continueBody();
-        return;
-      }
       bodyConsumer.write(ByteString.copyFrom(content.content().nioBuffer()), this::continueBody);
     }
   }

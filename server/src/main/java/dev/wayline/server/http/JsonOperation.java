@@ -14,15 +14,12 @@ import dev.wayline.server.security.RefusedException;
 
 /** An operation whose request and response are JSON: it buffers the body, then calls the core. */
 final class JsonOperation implements Upload {
-  private static final boolean DEFER = Boolean.getBoolean("defer");
   private final HttpCall call;
   private final Caller caller;
   private final Operation operation;
   private final RequestTarget target;
   private final RequestMemory memory;
   private ByteString body = ByteString.EMPTY;
-  byte[] array; int filled;
-  static final boolean LEAN = Boolean.getBoolean("lean");
 
   JsonOperation(HttpCall call, Caller caller, Operation operation, RequestTarget target) {
     this.call = call;
@@ -61,13 +58,13 @@ final class JsonOperation implements Upload {
   @Override
   public void finish(long arrivalMillis) {
     try {
-      byte[] json = array != null ? array : body.toByteArray(); array = null;
+      byte[] json = body.toByteArray();
       body = ByteString.EMPTY;
       Request request = RequestParser.parseRequest(operation, target, json, memory);
       Cancellable handle =
           call.getGateway()
               .handleRequest(
-                  caller, request, memory, response -> { if (DEFER) call.getGateway().getLoop().execute(() -> call.sendResult(operation, response)); else call.sendResult(operation, response); });
+                  caller, request, memory, response -> call.sendResult(operation, response));
       call.cancelOnDisconnect(() -> handle.cancelWithReason(Reason.DISCONNECTION));
     } catch (RefusedException exception) {
       abort();
