@@ -23,7 +23,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,10 +71,42 @@ public final class RoutingCheck {
     List<String> ids = getOrCreateTexts(idTexts, () -> UUID.randomUUID().toString());
     String expectedRouting = formatRouting(ids);
     List<String> routings = getOrCreateTexts(routingTexts, () -> expectedRouting);
-    return IntStream.range(0, routings.size())
-        .filter(index -> !routings.get(index).equals(expectedRouting))
-        .mapToObj(index -> describeMismatch(index, routings.get(index)))
-        .findFirst();
+    for (int index = 0; index < routings.size(); index++) {
+      String routing = routings.get(index);
+      if (!hasSameIds(routing, expectedRouting)) {
+        return Optional.of(describeMismatch(index, routing));
+      }
+      if (!routing.equals(expectedRouting)) {
+        logger.warn(
+            "The object {} on the endpoint at index {}, or an endpoint's {}, has a damaged byte."
+                + " The endpoints still match. Their IDs are {}",
+            ROUTING_NAME,
+            index,
+            ID_NAME,
+            ids);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Allows one damaged byte in each ID. Two stores' IDs have 122 random bits each, so they differ
+   * in far more. The header must be exact, because one byte of it is the format version.
+   */
+  private static boolean hasSameIds(String routing, String expectedRouting) {
+    if (!routing.startsWith(ROUTING_HEADER) || routing.length() != expectedRouting.length()) {
+      return false;
+    }
+    int differenceCount = 0;
+    for (int index = ROUTING_HEADER.length(); index < routing.length(); index++) {
+      if (routing.charAt(index) != expectedRouting.charAt(index) && ++differenceCount > 1) {
+        return false;
+      }
+      if (routing.charAt(index) == '\n' && expectedRouting.charAt(index) == '\n') {
+        differenceCount = 0;
+      }
+    }
+    return true;
   }
 
   private static StoredText startReads(FutureStore store, String name) {
@@ -97,7 +128,8 @@ public final class RoutingCheck {
   private static String describeMismatch(int endpointIndex, String routing) {
     String cause =
         routing.startsWith(ROUTING_HEADER)
-            ? "--store-endpoint must list the stores that the bucket was first used with, in the same order"
+            ? "--store-endpoint must list the stores that the bucket was first used with, in the same order."
+                + " If it does, that object or an endpoint's %s is damaged".formatted(ID_NAME)
             : "it is damaged, or has a newer format version than this release reads";
     return "The object %s on the endpoint at index %d does not match: %s"
         .formatted(ROUTING_NAME, endpointIndex, cause);

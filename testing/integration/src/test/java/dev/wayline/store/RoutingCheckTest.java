@@ -3,7 +3,6 @@ package dev.wayline.store;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.wayline.cluster.ClusterOptions;
@@ -22,7 +21,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -99,26 +97,34 @@ final class RoutingCheckTest {
     assertThat(findMismatch("a")).get().asString().contains("newer format version");
   }
 
-  /** A known issue, expected to fail: the ID has no checksum, so the option gets the blame. */
+  /** The byte at offset 20 of an ID becomes a letter, a line feed, or invalid UTF-8. */
+  @ParameterizedTest
+  @CsvSource({
+    "endpoint/id,20,103",
+    "endpoint/id,20,10",
+    "endpoint/id,20,200",
+    "endpoint/routing,56,103"
+  })
+  void oneDamagedByteStopsNoServerAndHidesNoMismatch(String name, int offset, int value) {
+    assertThat(findMismatch("ab")).isEmpty();
+
+    overwriteByte(name, offset, value);
+
+    assertThat(findMismatch("ab")).isEmpty();
+    for (String otherList : List.of("ba", "a", "ac")) {
+      assertThat(findMismatch(otherList)).get().asString().contains(MISMATCH);
+    }
+  }
+
   @Test
   void damagedEndpointIdIsCorrectedOrReportedAsDamaged() {
     assertThat(findMismatch("a")).isEmpty();
-    byte[] id;
-    try (TestClient client = openClient("a")) {
-      id = ((Found) client.store.get("endpoint/id", null).join()).body().toByteArray();
-    }
-    replaceEndpointId(id);
+
+    overwriteByte("endpoint/id", 20, 'g');
     assertThat(findMismatch("a")).isEmpty();
 
-    id[20] ^= 1;
-    replaceEndpointId(id);
-
-    Optional<String> mismatch = findMismatch("a");
-    assertThatThrownBy(
-            () -> mismatch.ifPresent(reason -> assertThat(reason).contains("damaged")),
-            "the known issue is fixed")
-        .isInstanceOf(AssertionError.class);
-    Assumptions.abort("Expected failure of a known issue");
+    overwriteByte("endpoint/id", 21, 'g');
+    assertThat(findMismatch("a")).get().asString().contains("endpoint/id is damaged");
   }
 
   @Test
@@ -147,10 +153,11 @@ final class RoutingCheckTest {
     return acceptedLists;
   }
 
-  private void replaceEndpointId(byte[] id) {
+  private void overwriteByte(String name, int offset, int value) {
     try (TestClient client = openClient("a")) {
-      assertThat(
-              client.store.put("endpoint/id", ByteString.copyFrom(id), new Unconditional()).join())
+      byte[] body = ((Found) client.store.get(name, null).join()).body().toByteArray();
+      body[offset] = (byte) value;
+      assertThat(client.store.put(name, ByteString.copyFrom(body), new Unconditional()).join())
           .isInstanceOf(Written.class);
     }
   }
