@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
 import dev.wayline.api.Failures;
 import dev.wayline.api.Limits;
+import dev.wayline.api.v1.FailureCode;
 import dev.wayline.core.memory.StateMemory;
 import dev.wayline.core.objectstore.Digests;
 import dev.wayline.core.port.Cancellable;
@@ -341,13 +342,13 @@ public final class BlockedTasks {
         task);
   }
 
-  /** Stores a task whose key has turned out to be held or reserved. */
-  void addRefused(Entry task, boolean isReserved) {
+  /** Stores a task whose key has turned out to be held, or else {@code needsCheck}. */
+  void addRefused(Entry task, boolean needsCheck) {
     addUnclaimed(task);
     BusyKey key = requireNonNull(keysByName.get(task.getMessage().getKey()));
     if (key.isLockedBy(task.getMessage().getSequence())) {
       key.watchStartMillis = partition.root.getMonotonicMillis();
-      setState(key, isReserved ? State.CHECKING : State.WATCHED);
+      setState(key, needsCheck ? State.CHECKING : State.WATCHED);
     }
   }
 
@@ -575,7 +576,8 @@ public final class BlockedTasks {
               Math.max(checkDebtEndMillis, nowMillis) + durationMillis * CHECK_TIME_DIVISOR,
               nowMillis + MAX_CHECK_DEBT_MILLIS + MAX_PRIORITY_DELAY_MILLIS);
     }
-    boolean isUnreachable = Failures.isRetryable(reply.getFailure().getCode());
+    FailureCode code = reply.getFailure().getCode();
+    boolean isUnreachable = Failures.isRetryable(code) || code == FailureCode.DATA_CORRUPTED;
     if ((isUnreachable || reply.getLease().getHeld())
         && hasDeferredKeys()
         && partition.root.getStateMemory().exceedsHalfShareBeyondRecords(getTenantHash())) {

@@ -228,15 +228,23 @@ public final class ConsumerQueue implements Claimer.Listener, Subqueue.Listener 
 
   @Override
   public void onNothingClaimed(CallView call, @Nullable Failure failure) {
-    // A consumer that waits here costs an overloaded cluster less than one that retries.
-    if (failure != null
-        && (failure.getCode() != FailureCode.OVERLOADED || call.getRemainingWaitMillis() == 0)) {
+    if (failure != null && !mayContinueAfter(failure, call)) {
       responder.failCall(call, failure);
     } else if (empties.isNearDeadline(call) && root.getDeduplicator().isNew(call)) {
       responder.failAsUndecided(call);
     } else {
       dequeueMessages(call);
     }
+  }
+
+  private boolean mayContinueAfter(Failure keyFailure, CallView call) {
+    return switch (keyFailure.getCode()) {
+      // A consumer that waits here costs an overloaded cluster less than one that retries.
+      case OVERLOADED -> call.getRemainingWaitMillis() != 0;
+      // A worker backs off after each failure, which would delay the tasks of intact keys.
+      case DATA_CORRUPTED -> scheduler.hasReady();
+      default -> false;
+    };
   }
 
   @Override

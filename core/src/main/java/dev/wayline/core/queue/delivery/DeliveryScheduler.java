@@ -188,6 +188,16 @@ public final class DeliveryScheduler {
     blocked.addRefused(task.getContent(), isReserved);
   }
 
+  /**
+   * Moves a task whose key is corrupted to the key's subqueue, where it waits for a repair without
+   * a consumer. As returned messages, a few such tasks would take every dequeue.
+   */
+  void blockCorrupted(DeliveryRow task) {
+    deliveries.setState(task, DeliveryState.BLOCKED);
+    blocked.addRefused(task.getContent(), /* needsCheck= */ true);
+    partition.effects.requestCommit();
+  }
+
   /** Returns whether messages are being read or moved, which may turn out to be deliverable. */
   boolean isLoading() {
     return isReading() || subqueues.sequencer.hasWork();

@@ -29,7 +29,7 @@ enum DeliveryState {
       case ACQUIRING -> next == SELECTED || next == ENDED;
       case READY -> next == SELECTED || next == BLOCKED || next == ENDED;
       case PREFETCHED -> next == SELECTED || next == READY || next == BLOCKED || next == ENDED;
-      case BACKING_OFF -> next == READY || next == ENDED;
+      case BACKING_OFF -> next == READY || next == BLOCKED || next == ENDED;
       case UNSENT -> next == SENT || next == WITHDRAWN;
       case SENT -> next == ENDED;
       case BLOCKED, WITHDRAWN, ENDED -> false;

@@ -139,11 +139,16 @@ public final class KeyAcquirer {
       }
       case RETRY_LATER -> {
         returnCount++;
+        boolean isCorrupted =
+            row.grant.reply().getFailure().getCode() == FailureCode.DATA_CORRUPTED;
         deliveries.setState(row, DeliveryState.BACKING_OFF);
         scheduler.limit.onDeliveryEnded();
         row.timer =
             effects.scheduleTask(
-                ClaimRules.RETRY_MILLIS, () -> scheduler.returnRow(row, DeliveryState.READY));
+                ClaimRules.RETRY_MILLIS,
+                isCorrupted
+                    ? () -> scheduler.blockCorrupted(row)
+                    : () -> scheduler.returnRow(row, DeliveryState.READY));
       }
     }
     return decision;
