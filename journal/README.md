@@ -45,6 +45,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [ending-a-handlers-work](decisions/ending-a-handlers-work.md) | 2027-01-10 | After a task timeout or a grace period, the libraries keep renewing, kill the handler's subprocesses, wait for the rest, and end the process if a thread stays blocked. | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) (how Java finds the work) |
 | [evacuation](decisions/evacuation.md) | 2027-01-08 | How the cost and memory of copying live payloads out of mostly dead objects are bounded. |  |
 | [expiry-rule](decisions/expiry-rule.md) | 2027-01-08 | One rule delays a lease's expiry after any stall, in place of four mechanisms with thresholds. |  |
+| [failover-connections](decisions/failover-connections.md) | 2027-01-10 | Neither standby connections nor faster handshakes shorten a failover, which waits for the takeover and for CPU time. A shorter failure timeout removes a delay, but no measured recovery time. |  |
 | [feature-level](decisions/feature-level.md) | 2027-01-08 | Where the bucket's feature level is stored, and how it rises during a rolling upgrade. |  |
 | [fewer-calls](decisions/fewer-calls.md) | 2027-01-10 | A worker sends its next long poll in the packet of its completion, and a consumer's ack can wait for messages. Routing every busy consumer to the owner was reverted. |  |
 | [finding-a-java-handlers-work](decisions/finding-a-java-handlers-work.md) | 2027-01-10 | After any unsuccessful attempt, a handler's threads are interrupted and its subprocesses killed. Work that may be another handler's keeps the key, but is not ended. |  |
@@ -60,6 +61,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [history-checker](decisions/history-checker.md) | 2027-01-08 | How the checker judges the promises from the clients' records alone, at the peak's rate. |  |
 | [inherited-group](decisions/inherited-group.md) | 2027-01-10 | The task's partition puts its group into the follow-ups at the hand-over, for 2 µs and no call. |  |
 | [inherited-roots](decisions/inherited-roots.md) | 2027-01-08 | A survivor that inherits more roots than its heap holds loads them in turn. |  |
+| [inlining-and-young-size](decisions/inlining-and-young-size.md) | 2027-01-10 | Two JVM settings save 4 to 6% of a warm server's CPU time. Neither was kept: one slows a total crash, and the other gains 2% for less free heap. Nothing found brings `objects` near 0.60 ms. |  |
 | [input-progress](decisions/input-progress.md) | 2027-01-10 | Heartbeats carry how far each server's loops have got. An expiry waits for that, for at most 30 s, and one pure function decides it. |  |
 | [json-transcoding](decisions/json-transcoding.md) | 2027-01-10 | One table of fields translates between JSON and protobuf's binary encoding. Parsing takes about 40% less time, and a response is one buffer. |  |
 | [key-expiry](decisions/key-expiry.md) | 2027-01-08 | Which clock measures a key's idle time, how idle keys are found and removed, and how history is kept. |  |
@@ -118,6 +120,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [server-security](decisions/server-security.md) | 2027-01-08 | Authentication and authorization happen in one place for all transports. |  |
 | [server-transports](decisions/server-transports.md) | 2027-01-08 | gRPC, HTTP and peer frames share one port. |  |
 | [shard-count](decisions/shard-count.md) | 2027-01-10 | Ranges of keys move between shards under load, by a copy and a short handover, so the count doubles and halves with the loops. |  |
+| [shard-takeover](decisions/shard-takeover.md) | 2027-01-10 | Two thirds of a takeover's bytes were whole objects that were read ahead for single checkpoints. Read-ahead now follows the misses, and the lookups in a segment share their ranges. |  |
 | [shared-limits](decisions/shared-limits.md) | 2027-01-10 | The catalog reserves each limit's units for partitions, which keep their quotas in memory and return them by ordered reports. A rate's burst includes the reserved tokens, so no quota needs an expiry. |  |
 | [simulating-late-requests](decisions/simulating-late-requests.md) | 2027-01-08 | The simulation delivers requests, forwards and store writes that waited for minutes. |  |
 | [simulation](decisions/simulation.md) | 2027-01-08 | The design of the deterministic simulation, and the bugs that it found. |  |
@@ -149,6 +152,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [weights-in-a-full-cluster](decisions/weights-in-a-full-cluster.md) | 2027-01-10 | Near saturation, healthy servers lowered their weights and halved the goodput. A decrease now needs 10 s of evidence while the peers could not take the roots. |  |
 | [withheld-messages-flag](decisions/withheld-messages-flag.md) | 2027-01-10 | The reply has `has_withheld_messages`, and the partition no longer probes keys to prove that none of them has just become free. |  |
 | [witness-cost](decisions/witness-cost.md) | 2027-01-08 | A check of the witness takes one write, so that a quiet server's calls are not slowed. |  |
+| [work-that-feeds-itself](decisions/work-that-feeds-itself.md) | 2027-01-10 | Two saturated servers read keys twice, moved consumers in circles and started jobs ahead of late completions. Removing that shortened a failover, but a cycle's cost hardly changed. |  |
 | [young-generation](decisions/young-generation.md) | 2027-01-10 | A fixed third of the heap left a backlogged server no room for survivors, and caused a full collection every 5 s. The third is now a maximum. |  |
 
 ## Measurements
@@ -190,10 +194,12 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [review](measurements/review.md) | 2027-01-08 | A model's review of changed fault tests, the S3 adapter, the transports and first use. |  |
 | [scale](measurements/scale.md) | 2027-01-08 | Runs at ten and twenty times the peak, on up to 30 servers, and for one hour. |  |
 | [server-speed](measurements/server-speed.md) | 2027-01-08 | The first roofline, and each bottleneck of the job cycle as it moved. |  |
+| [store-requests-of-a-cycle](measurements/store-requests-of-a-cycle.md) | 2027-01-10 | A cycle makes 3.6 requests, and only 0.06 are waste. The store's side has no large item left that a server controls, and the cycle stays at 0.88 ms. |  |
 | [table-cpu](measurements/table-cpu.md) | 2027-01-08 | The changes that reduced the CPU time of flushes, lookups and commits. |  |
 | [ten-times-the-peak](measurements/ten-times-the-peak.md) | 2027-01-10 | Twelve separate servers carry 48,000 cycles/s within the limits and saturate near 75,000; 24 carry 96,000. Where their time goes, and what limits 100 servers and Amazon S3. | [twenty-times-the-peak](measurements/twenty-times-the-peak.md) |
 | [total-crash-by-second](measurements/total-crash-by-second.md) | 2027-01-10 | Where the 17 s of a recovery go, and what did and did not shorten them. |  |
 | [total-crash-cost](measurements/total-crash-cost.md) | 2027-01-09 | Recovery from a crash of all servers, in 0.4.0 against 0.3.0. |  |
+| [total-crash-critical-path](measurements/total-crash-critical-path.md) | 2027-01-10 | Servers serve 4.5 s after the kill, and are then short of CPU time. The safe cuts of the waiting are worth 0.15 s, so `objects` still misses the limit of 12 s, and `packed` is near it. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
 | [twenty-times-the-peak](measurements/twenty-times-the-peak.md) | 2027-01-10 | No target holds on shared hosts. Twelve servers held 48,000 cycles/s on quiet ones, and only 32,000 on the final code on busy ones; 24 carried 104,000 outside the limits. Where their time goes, and what limits 100 servers and Amazon S3. |  |
 | [two-servers-carry-the-fleet](measurements/two-servers-carry-the-fleet.md) | 2027-01-10 | In `objects`, two survivors are saturated by ordinary cycles. Handshakes matter only for 3 s, and repeated work adds about 15%. |  |
@@ -241,6 +247,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [keyless-command-inherits-outer-key](bugs/cli/keyless-command-inherits-outer-key.md) | 2027-01-10 | The key's variables are removed from a command's environment first. |  |
 | [launcher-inherits-glob-options](bugs/cli/launcher-inherits-glob-options.md) | 2027-01-09 | The launcher failed with the caller's `noglob` or `failglob` |  |
 | [launcher-replaces-variables](bugs/cli/launcher-replaces-variables.md) | 2027-01-09 | The launcher replaced exported variables |  |
+| [listing-omits-delivered-message](bugs/cli/listing-omits-delivered-message.md) | 2027-01-10 | Open. The command lists the messages in flight before the ready ones, so one that is delivered in between is in neither list. |  |
 | [message-file-array-name](bugs/cli/message-file-array-name.md) | 2027-01-09 | A message file accepted `"key": [""]` |  |
 | [message-file-boolean-name](bugs/cli/message-file-boolean-name.md) | 2027-01-09 | A message file accepted `"unique_id": false` |  |
 | [message-listed-twice](bugs/cli/message-listed-twice.md) | 2027-01-10 | The command drops a message that an earlier state's listing had, and lists the ready messages last. |  |
@@ -360,6 +367,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [isolated-server-expires-held-leases](bugs/leases/isolated-server-expires-held-leases.md) | 2027-01-09 | A server without peer links expired the leases of healthy holders |  |
 | [live-holder-gets-no-grace](bugs/leases/live-holder-gets-no-grace.md) | 2027-01-09 | A live holder got no time to renew after three kinds of fault |  |
 | [move-reorders-waiters](bugs/leases/move-reorders-waiters.md) | 2027-01-10 | After a load by which keys leave or arrive, a shard collects the waiters' calls for 500 ms before it grants a key to one. |  |
+| [moved-key-gets-no-grace-in-a-stall](bugs/leases/moved-key-gets-no-grace-in-a-stall.md) | 2027-01-10 | A long stall that begins in the grace period of a change of owners also delays the deadlines of that period. |  |
 | [new-server-fences-holders](bugs/leases/new-server-fences-holders.md) | 2027-01-09 | A new server without contact ended the leases that its peers renewed |  |
 | [one-way-link-fences-holders](bugs/leases/one-way-link-fences-holders.md) | 2027-01-09 | A link that never worked in one direction had holders fenced |  |
 | [outage-in-partition-fences-holders](bugs/leases/outage-in-partition-fences-holders.md) | 2027-01-09 | A store outage during a partition fenced holders |  |
@@ -445,7 +453,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [python-task-timeout-leaks-lock](bugs/python/python-task-timeout-leaks-lock.md) | 2027-01-09 | `task_timeout` left locks held |  |
 | [python-thread-limit-hangs-worker](bugs/python/python-thread-limit-hangs-worker.md) | 2027-01-09 | An idle Python worker hung after one thread could not start |  |
 | [python-unknown-staging-keeps-task](bugs/python/python-unknown-staging-keeps-task.md) | 2027-01-09 | A task stayed held after its checkpoint's staging had an unknown outcome |  |
-| [result-after-block-dropped-silently](bugs/python/result-after-block-dropped-silently.md) | 2027-01-10 | In a handler, a task's block never completes the task. The worker does, with the handler's result. |  |
+| [result-after-block-dropped-silently](bugs/python/result-after-block-dropped-silently.md) | 2027-01-10 | The worker logs an error for follow-ups or a state that it can no longer commit. The loss itself is still open. |  |
 | [stopping-worker-erases-history](bugs/python/stopping-worker-erases-history.md) | 2027-01-10 | A refund after a stop waits until the open polls have ended. |  |
 | [suspended-subprocess-continued](bugs/python/suspended-subprocess-continued.md) | 2027-01-10 | A subprocess gets SIGCONT only after a renewal, and SIGKILL at once without a valid lease. |  |
 | [task-block-drops-result](bugs/python/task-block-drops-result.md) | 2027-01-10 | In a handler that has created a result, a task's block leaves the completion to the worker. |  |
@@ -469,6 +477,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [concurrent-backfills-exhaust-heap](bugs/queues/concurrent-backfills-exhaust-heap.md) | 2027-01-10 | Concurrent backfills ended servers |  |
 | [configure-resets-order](bugs/queues/configure-resets-order.md) | 2027-01-09 | `ConfigureQueue` dropped an omitted `ordered_by_key` or `max_in_flight` |  |
 | [conversion-skips-plain-messages](bugs/queues/conversion-skips-plain-messages.md) | 2027-01-09 | The conversion of an ordered queue's backlog skipped plain messages |  |
+| [corrupted-keys-stop-task-queue](bugs/queues/corrupted-keys-stop-task-queue.md) | 2027-01-10 | A few tasks with corrupted keys stopped their queue |  |
 | [cron-matches-extra-days](bugs/queues/cron-matches-extra-days.md) | 2027-01-10 | Two cron expressions match extra days |  |
 | [damaged-retry-blocks-converted-tasks](bugs/queues/damaged-retry-blocks-converted-tasks.md) | 2027-01-09 | A damaged message withheld an ordered queue's converted tasks |  |
 | [damaged-retry-blocks-others](bugs/queues/damaged-retry-blocks-others.md) | 2027-01-09 | One damaged message that was retried stopped intact ones |  |
@@ -583,12 +592,14 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [lost-format-lowers-generation](bugs/recovery/lost-format-lowers-generation.md) | 2027-01-10 | A recovery after the loss of the format lowered the generation |  |
 | [lost-limit-stops-queue](bugs/recovery/lost-limit-stops-queue.md) | 2027-01-10 | A queue whose limit was lost delivered nothing, without a sign |  |
 | [lost-object-prevents-layout-change](bugs/recovery/lost-object-prevents-layout-change.md) | 2027-01-09 | A backup did not report lost objects, and could not be restored in another layout |  |
+| [made-up-number-reserves-all-shards](bugs/recovery/made-up-number-reserves-all-shards.md) | 2027-01-10 | A request may raise the shard index limit only to 8 shards for each loop of the cluster. Beyond that it has no effect, and its client gets a valid number. |  |
 | [manifest-discards-rollback-evidence](bugs/recovery/manifest-discards-rollback-evidence.md) | 2027-01-10 | The Kubernetes manifest discards the evidence of a rollback |  |
 | [minio-replaces-store](bugs/recovery/minio-replaces-store.md) | 2027-01-09 | An empty MinIO in place of another store went unnoticed |  |
 | [mutual-fence-ignores-alarm](bugs/recovery/mutual-fence-ignores-alarm.md) | 2027-01-09 | Two servers that had each proved a rollback kept serving |  |
 | [new-server-serves-rollback](bugs/recovery/new-server-serves-rollback.md) | 2027-01-09 | A server that started after a rollback granted held keys |  |
 | [outdated-partition-count-duplicates-enqueue](bugs/recovery/outdated-partition-count-duplicates-enqueue.md) | 2027-01-10 | In a restored or recovered bucket, a request that names shards beyond the bucket's index limit raises that limit, so all its attempts start at one partition. |  |
 | [paused-recover-overwrites-shard](bugs/recovery/paused-recover-overwrites-shard.md) | 2027-01-10 | A paused recovery overwrote acknowledged writes |  |
+| [read-back-delays-follow-ups](bugs/recovery/read-back-delays-follow-ups.md) | 2027-01-10 | A busy log no longer waits for a read before an entry that starts just after the last one was stored. |  |
 | [receipt-of-other-layout](bugs/recovery/receipt-of-other-layout.md) | 2027-01-09 | A receipt from before a change of the layout went to the wrong root |  |
 | [receipt-of-other-restore](bugs/recovery/receipt-of-other-restore.md) | 2027-01-09 | A receipt from the restore of one backup was valid in the restore of another |  |
 | [receipt-without-generation](bugs/recovery/receipt-without-generation.md) | 2027-01-09 | A receipt without a generation was accepted after a recovery |  |
@@ -671,6 +682,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [calls-starve-streams](bugs/store/calls-starve-streams.md) | 2027-01-10 | Checkpoints of one chunk starved every larger one |  |
 | [concurrent-transfers-never-finish](bugs/store/concurrent-transfers-never-finish.md) | 2027-01-10 | Concurrent transfers never finished on a slow link to the store |  |
 | [damaged-block-fails-intact-keys](bugs/store/damaged-block-fails-intact-keys.md) | 2027-01-09 | One damaged block failed every key of its segment |  |
+| [damaged-endpoint-id-stops-starts](bugs/store/damaged-endpoint-id-stops-starts.md) | 2027-01-10 | One flipped bit in `endpoint/id` kept every server from starting |  |
 | [damaged-record-part-blocks-root](bugs/store/damaged-record-part-blocks-root.md) | 2027-01-09 | One damaged bit in request records made a root unusable |  |
 | [damaged-root-blocks-shard](bugs/store/damaged-root-blocks-shard.md) | 2027-01-09 | One damaged bit made a key or a whole shard unusable |  |
 | [damaged-staged-value-blocks-key](bugs/store/damaged-staged-value-blocks-key.md) | 2027-01-09 | A damaged staged value made its key or shard unusable |  |
@@ -679,11 +691,13 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [minio-drives-behind-repeating-proxy](bugs/store/minio-drives-behind-repeating-proxy.md) | 2027-01-09 | MinIO with several drives passed the probe behind a proxy that repeats writes |  |
 | [minio-drives-pass-probe](bugs/store/minio-drives-pass-probe.md) | 2027-01-09 | MinIO with several drives passed the probe |  |
 | [minio-loses-writes-in-power-loss](bugs/store/minio-loses-writes-in-power-loss.md) | 2027-01-10 | `init` accepted MinIO, which loses acknowledged writes in a power loss |  |
+| [moved-shard-is-read-whole](bugs/store/moved-shard-is-read-whole.md) | 2027-01-10 | A moved shard was read whole |  |
 | [probe-skips-endpoint](bugs/store/probe-skips-endpoint.md) | 2027-01-09 | The store probe passed without reaching every endpoint |  |
 | [probe-takes-throttling-as-verdict](bugs/store/probe-takes-throttling-as-verdict.md) | 2027-01-09 | The store probe took a proxy's 429 as a verdict |  |
 | [requests-after-an-outage](bugs/store/requests-after-an-outage.md) | 2027-01-10 | Needless store requests after an outage |  |
 | [s3-and-grpc-mismatches](bugs/store/s3-and-grpc-mismatches.md) | 2027-01-10 | Mismatches with the documents of Amazon S3 and gRPC |  |
 | [seaweedfs-stores-damaged-upload](bugs/store/seaweedfs-stores-damaged-upload.md) | 2027-01-09 | SeaweedFS stored damaged uploads, and does not sync |  |
+| [transfer-window-delays-hedges](bugs/store/transfer-window-delays-hedges.md) | 2027-01-10 | The transfer window doubled the hedge delay of large writes |  |
 | [transfer-window-restricts-idle-link](bugs/store/transfer-window-restricts-idle-link.md) | 2027-01-10 | The transfer window restricted a link that was not full |  |
 | [truncated-object-not-reported](bugs/store/truncated-object-not-reported.md) | 2027-01-09 | A truncated object was never reported as damaged |  |
 | [unavailable-source-stops-evacuation](bugs/store/unavailable-source-stops-evacuation.md) | 2027-01-09 | Unavailable objects stopped the evacuation of all others |  |
@@ -700,6 +714,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [omitted-delivery-test-depends-on-seed](bugs/testing/omitted-delivery-test-depends-on-seed.md) | 2027-01-09 | `OmittedDeliveryTest` reached its situation only with some random sequences |  |
 | [port-check-passes-for-a-server](bugs/testing/port-check-passes-for-a-server.md) | 2027-01-09 | A test took its own port check for a started server |  |
 | [prove-hides-limited-generator](bugs/testing/prove-hides-limited-generator.md) | 2027-01-10 | The verdict says when the load was not sent on schedule. |  |
+| [resizing-test-samples-two-servers](bugs/testing/resizing-test-samples-two-servers.md) | 2027-01-10 | The test asserts the sample that ended its wait, and the count again once the moves have ended. |  |
 | [simulator-drops-synced-record](bugs/testing/simulator-drops-synced-record.md) | 2027-01-09 | The durable simulator dropped a damaged record that it had synced |  |
 | [simulators-exhaust-test-memory](bugs/testing/simulators-exhaust-test-memory.md) | 2027-01-09 | The test suite could exhaust the machine's memory |  |
 | [tests-assert-a-speed](bugs/testing/tests-assert-a-speed.md) | 2027-01-10 | Two tests on real processes fail without CPU time |  |

@@ -45,6 +45,11 @@ public final class CommitLog {
   /** At most twice as many entries lie between two writes of the rollback marker. */
   private static final int MARKER_INTERVAL_COUNT = LogReplay.MAX_HOLE_COUNT / 4;
 
+  /** A log is busy for this long after two entries have overlapped, unless it has a gap. */
+  private static final long BUSY_MILLIS = 500;
+
+  private static final long MAX_BUSY_GAP_MILLIS = 100;
+
   private final Storage storage;
   private final ServerLogs serverLogs;
   private final Loop loop;
@@ -73,6 +78,8 @@ public final class CommitLog {
   private long totalBytes;
   private long inFlightBytes;
   private long lastEntryMillis;
+  private long lastStoredMillis;
+  private long busyEndMillis = Long.MIN_VALUE;
   private long nextStartMillis;
   private long markerRequestMillis;
   private double dueCheckpointCount;
@@ -260,7 +267,9 @@ public final class CommitLog {
     nextStartMillis = Math.max(nextStartMillis, loop.getMonotonicMillis()) + entryIntervalMillis;
     List<WrittenEntry> predecessors = verifier.listNewestEntries();
     // An entry in flight will start these checks. Without one, the last entry may be of any age.
-    if (pendingEntries.isEmpty()) {
+    if (!pendingEntries.isEmpty()) {
+      busyEndMillis = loop.getMonotonicMillis() + BUSY_MILLIS;
+    } else if (!isBusy()) {
       predecessors.forEach(verifier::startCheck);
       dueCheckCount = verifier.getStartedCheckCount();
     }
@@ -300,6 +309,15 @@ public final class CommitLog {
     markerRequestMillis = loop.getMonotonicMillis();
   }
 
+  /**
+   * A lagging loop often starts an entry just after the last one was stored. A read before each of
+   * those would delay its acks, and follow-ups would fall behind.
+   */
+  private boolean isBusy() {
+    long nowMillis = loop.getMonotonicMillis();
+    return nowMillis < busyEndMillis && nowMillis - lastStoredMillis <= MAX_BUSY_GAP_MILLIS;
+  }
+
   private long getOutageCount() {
     return storage.store().getGuard().getOutageCount(ObjectNames.getLogEntryName(id, 0));
   }
@@ -312,6 +330,7 @@ public final class CommitLog {
       return;
     }
     entry.isStored = true;
+    lastStoredMillis = loop.getMonotonicMillis();
     acknowledgeEntries();
   }
 
