@@ -37,10 +37,8 @@ final class DelayedBacklogTest {
 
     long maxCount = Longs.max(readCounts);
     assertThat(maxCount).as(Arrays.toString(readCounts)).isLessThan(MESSAGE_COUNT / 4);
-    // In objects, the highest count is too close to this limit for either expectation.
-    if (layout == Layout.PACKED) {
-      KnownIssue.expectFailure(() -> assertThat(maxCount).isLessThan(MESSAGE_COUNT / 10));
-    }
+    KnownIssue.expectFailureIf(
+        layout == Layout.PACKED, () -> assertThat(maxCount).isLessThan(MESSAGE_COUNT / 10));
   }
 
   private static long countDrainReads(Layout layout, long seed) {
