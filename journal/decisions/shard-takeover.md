@@ -63,5 +63,5 @@ Each had three servers of 2 cores, 15,000 TLS connections, 2,800 cycles/s and no
 ## Two other expected failures
 
 - `KnownCapacityIssuesTest.concurrentRepeatsOfManyUniqueIdsSucceed` now has two of its eight enqueues done after 16 to 19 s in four seeds, where 30 s were not enough. It asserts that, and expects to fail only at one attempt's 10 s.
-- `DelayedBacklogTest.drainNeedsNoReadForEachMessage` fell below its 3,000 reads in `objects`, by chance: seven seeds had 1,137 to 3,330 reads without these changes, and 1,497 to 2,598 with them. Only `packed` keeps the mark.
+- `DelayedBacklogTest.drainNeedsNoReadForEachMessage` fell below its 3,000 reads in `objects`, by chance: seven seeds had 1,137 to 3,330 reads without these changes, and 1,497 to 2,598 with them. Only `packed` keeps the mark, and `objects` must stay below the limit.
   There the counts were 2,331 to 6,843 and 2,345 to 7,275, close to the test's other limit of 7,500.

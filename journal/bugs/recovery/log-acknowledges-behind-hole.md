@@ -54,6 +54,7 @@ The added reads cost about $0.08 for a million cycles, of $1.10. Their CPU time 
 - In a busy log, about four entries after a lost one are acknowledged before its read ends. A crash before their roots' CAS loses them. The hole raises the alarm, unless the shard's entry into the log was undone too. Closing this is the first read-back, with half more latency.
 - A late copy of an entry can hide the loss of an earlier one, and so can a read that still returns a lost entry.
 - A later checkpoint is not read back, nor is the CAS with which a root leaves its log. If one is lost, the entries before it are deleted after 2 to 4 s, and a crash before the root's next CAS loses their deltas.
+- Any failed precondition passes an entry's check, also that of a new owner's fence in the lost position. A model found that in a review; a read with another tag could close the log instead.
 - If roots and log are on different endpoints, the root's alone can go back after its read.
 
 **Tests.** `writeAfterAnEntryThatIsLostWithoutAnOutageSurvives` and `writeAfterAnAttachmentThatIsLostWithoutAnOutageIsRefused` failed before. Without the reads in the background, three of the six cases of `busyLogLosesNoWriteThatIsSentAFewLatenciesAfterTheRollback` failed.

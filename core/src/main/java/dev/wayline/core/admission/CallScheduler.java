@@ -87,7 +87,7 @@ public final class CallScheduler {
         () -> refuse.accept(createRefusal((int) minDelayMillis)));
   }
 
-  /** Returns how long the completions with {@code next} of {@code queue} wait for this loop. */
+  /** Returns how long the completions of {@code queue} wait for this loop. */
   public long getCompletionDelayMillis(String queue) {
     return hasWaitingCalls()
         ? waitingCalls.getWaitMillis(AdmissionClass.getCompletionFlow(queue))
