@@ -202,7 +202,7 @@ with that date's class names, and is not updated; [the documentation](../README.
 | [total-crash-critical-path](measurements/total-crash-critical-path.md) | 2027-01-10 | Servers serve 4.5 s after the kill, and are then short of CPU time. The safe cuts of the waiting are worth 0.15 s, so `objects` still misses the limit of 12 s, and `packed` is near it. |  |
 | [transport-cpu](measurements/transport-cpu.md) | 2027-01-08 | System calls and CPU time between a client's socket and the root, against their floor. |  |
 | [twenty-times-the-peak](measurements/twenty-times-the-peak.md) | 2027-01-10 | No target holds on shared hosts. Twelve servers held 48,000 cycles/s on quiet ones, and only 32,000 on the final code on busy ones; 24 carried 104,000 outside the limits. Where their time goes, and what limits 100 servers and Amazon S3. |  |
-| [two-servers-carry-the-fleet](measurements/two-servers-carry-the-fleet.md) | 2027-01-10 | In `objects`, two survivors are saturated by ordinary cycles. Handshakes matter only for 3 s, and repeated work adds about 15%. |  |
+| [two-servers-carry-the-fleet](measurements/two-servers-carry-the-fleet.md) | 2027-01-10 | The goal is missed. In `objects`, two survivors are saturated by ordinary cycles, and no change made those cheaper. In `packed`, a failover's wait p99 fell by 20 to 39%. |  |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | 2027-01-10 | The fleet's latency is a little over twice its limit, and is mostly the store's writes. Its CPU time is 3.7 times the limit in `packed` and 2.9 times in `objects`, evenly on all servers. |  |
 
 ## Bugs

@@ -83,3 +83,5 @@ The first run on a machine of 8 cores shared it with other builds, at a load of 
 |---|---|
 | `BenchSmokeTest` runs one case at a time there. With `OutageScenarioTest` it held back all other suites for 817 s, although a case needs about 4 cores | The suites of low priority start beside them. `MachineLoad` reports an overload only if idle time and low-priority threads together have under a fifth of the CPU time, so those suites cause no skip |
 | `RealStoreTest.listsAndDeletesMoreThanOnePage` got a reset from Azurite | Azurite 3.35.0 ignores `--blobKeepAliveTimeout`: it reads the flag under another name, and its responses said `timeout=5`. The installer corrects the name. That a request crossed such a close is inferred |
+
+With both changes, the whole run took 2,027 s and 13,200 CPU seconds on that machine with nothing else running, and neither real-time test skipped a bound.
